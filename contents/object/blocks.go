@@ -10,6 +10,7 @@ import (
 	"sync"
 	"syscall"
 
+	"github.com/mulberry-render-works/rangefs/internal/platform/blocking"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
@@ -94,6 +95,11 @@ func write(ctx context.Context, store Store, number, id uint64, parts [][]byte) 
 	return id, store.PutObject(ctx, FormatKey(number, id), stored...)
 }
 
+// readInterruptibly is Store.ReadObject, but returns when ctx ends even if the storage stalls. buffer is then still in use.
+func readInterruptibly(ctx context.Context, store Store, key string, offset int64, buffer []byte) (int, error) {
+	return blocking.Call(ctx, func() (int, error) { return store.ReadObject(ctx, key, offset, buffer) })
+}
+
 // Read fills buffer with the verified bytes of an extent of the inode number, from the extent's start on. buffer must not be
 // longer than the extent. The error matches [ErrDamaged] or fs.ErrNotExist if the object is damaged or absent.
 //
@@ -101,8 +107,9 @@ func write(ctx context.Context, store Store, number, id uint64, parts [][]byte) 
 func Read(ctx context.Context, store Store, number uint64, extent inode.Extent, buffer []byte) error {
 	key, offset := FormatKey(number, extent.ObjectID), extent.ObjectOffset
 	if extent.ObjectID == 0 {
-		count, err := store.ReadObject(ctx, key, int64(offset), buffer)
-		if errors.Is(err, io.EOF) {
+		stored := make([]byte, len(buffer))
+		count, err := readInterruptibly(ctx, store, key, int64(offset), stored)
+		if copy(buffer, stored[:count]); errors.Is(err, io.EOF) {
 			clear(buffer[count:])
 			return nil
 		}
@@ -112,13 +119,17 @@ func Read(ctx context.Context, store Store, number uint64, extent inode.Extent, 
 		return fmt.Errorf("%d bytes at offset %d pass the length %d of %s: %w", len(buffer), offset, extent.ObjectLength, key, syscall.EINVAL)
 	}
 	readBuffer := readBufferPool.Get().(*[blocksPerRead * storedBlockSize]byte)
-	defer readBufferPool.Put(readBuffer)
+	defer func() {
+		if ctx.Err() == nil {
+			readBufferPool.Put(readBuffer)
+		}
+	}()
 	for len(buffer) > 0 {
 		blockIndex := offset / BlockSize
 		endIndex := min((offset+uint64(len(buffer))+BlockSize-1)/BlockSize, blockIndex+blocksPerRead)
 		start := int64(blockIndex * storedBlockSize)
 		stored := readBuffer[:GetStoredSize(min(endIndex*BlockSize, extent.ObjectLength))-start]
-		if count, err := store.ReadObject(ctx, key, start, stored); count < len(stored) {
+		if count, err := readInterruptibly(ctx, store, key, start, stored); count < len(stored) {
 			if errors.Is(err, io.EOF) {
 				return fmt.Errorf("%w: %s is shorter than %d bytes", ErrDamaged, key, GetStoredSize(extent.ObjectLength))
 			}

@@ -5,6 +5,8 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -81,12 +83,17 @@ func (t *lockTable) withdrawWait(waiter *lockfile.Waiter) {
 type deadlockDetector struct {
 	// searchedAge is the age of the wait at the last search.
 	searchedAge time.Duration
-	record      []byte
-	waiter      *lockfile.Waiter
-	previous    map[string][]byte
+	// isFound is the result of the last search that has ended.
+	isFound atomic.Bool
+	// mutex is held by a search, which a stalled storage can make outlast its request. It guards the fields below.
+	mutex     sync.Mutex
+	isStopped bool
+	record    []byte
+	waiter    *lockfile.Waiter
+	previous  map[string][]byte
 }
 
-func (d *deadlockDetector) publishWait(f *fileSystem, in *fuse.LkIn) {
+func (d *deadlockDetector) publishWait(f *fileSystem, in *fuse.LkIn, owner lockOwner) {
 	f.locks.publication.Lock()
 	defer f.locks.publication.Unlock()
 	record := f.locks.encodeWait(in)
@@ -96,18 +103,42 @@ func (d *deadlockDetector) publishWait(f *fileSystem, in *fuse.LkIn) {
 	f.locks.withdrawWait(d.waiter)
 	if d.record, d.waiter = record, nil; record != nil {
 		if d.waiter, _ = f.lockStore.PublishWaiter(record); d.waiter != nil { // The next search repeats a failure.
-			f.locks.published.Store(d.waiter, lockOwner{id: in.Owner})
+			f.locks.published.Store(d.waiter, owner)
 		}
 	}
 }
 
-// isDeadlocked follows each refused attempt. The caller must withdraw d.waiter afterwards.
+// isDeadlocked follows each refused attempt. The caller must call stop afterwards.
 func (d *deadlockDetector) isDeadlocked(f *fileSystem, in *fuse.LkIn, age time.Duration) bool {
 	if age-d.searchedAge < min(max(d.searchedAge/2, minDeadlockInterval), maxDeadlockInterval) {
-		return false
+		return d.isFound.Load()
 	}
 	d.searchedAge = age
-	d.publishWait(f, in)
+	owner := lockOwner{id: in.Owner}
+	waitBriefly(func() {
+		if d.mutex.TryLock() {
+			defer d.mutex.Unlock()
+			d.isFound.Store(!d.isStopped && d.findCycle(f, in, owner))
+		}
+	})
+	return d.isFound.Load()
+}
+
+// stop withdraws the record of the wait.
+func (d *deadlockDetector) stop(f *fileSystem) {
+	if d.searchedAge > 0 {
+		waitBriefly(func() {
+			d.mutex.Lock()
+			defer d.mutex.Unlock()
+			d.isStopped = true
+			f.locks.withdrawWait(d.waiter)
+		})
+	}
+}
+
+// findCycle uses in only as a key, since its request may have ended.
+func (d *deadlockDetector) findCycle(f *fileSystem, in *fuse.LkIn, owner lockOwner) bool {
+	d.publishWait(f, in, owner)
 	if d.waiter == nil {
 		return false
 	}

@@ -22,6 +22,8 @@ const (
 	watchdogName = "rangefs-watchdog"
 	// statName calls stat(2), whose reply makes the kernel store a smaller size or other permissions.
 	statName = "rangefs-stat"
+	// refreshName is statName after a byte of input, so that the mount knows the process before its first request.
+	refreshName = "rangefs-refresh"
 )
 
 // init runs on the main thread, so the requests of a helper have its process id.
@@ -30,7 +32,12 @@ func init() {
 		waitForParent(os.Args[1])
 		os.Exit(0)
 	}
-	if len(os.Args) == 2 && os.Args[0] == statName {
+	if len(os.Args) == 2 && os.Args[0] == refreshName {
+		if _, err := os.Stdin.Read(make([]byte, 1)); err != nil {
+			os.Exit(1)
+		}
+	}
+	if len(os.Args) == 2 && (os.Args[0] == statName || os.Args[0] == refreshName) {
 		for range 3 { // The first replies can be dropped for a write or a reply that was already in progress.
 			_ = unix.Stat(os.Args[1], new(unix.Stat_t))
 		}

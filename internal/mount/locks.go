@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -44,7 +45,8 @@ func (c call) parseLockRequest(in *fuse.LkIn) lockRecord {
 	return request
 }
 
-// applyToLocks calls action with the file locked, and with the descriptor that holds the locks of request.owner.
+// applyToLocks calls action with the file locked, and with the descriptor that holds the locks of request.owner. action may outlast
+// the call, and what it grants then is released again.
 func (f *fileSystem) applyToLocks(ctx context.Context, file *openFile, request lockRecord, action func(context.Context, lockfile.Owner) error) error {
 	if f.contents == nil {
 		return syscall.ENOLCK
@@ -53,22 +55,43 @@ func (f *fileSystem) applyToLocks(ctx context.Context, file *openFile, request l
 	if err := f.runPendingUnlocks(ctx, file, f.commitFile); err != nil {
 		return err
 	}
-	return f.lockFile(ctx, file.number, func(*openFile) error {
-		if file.locks[request.owner] == nil {
-			lock, err := f.openProgramLock(file, request.uid)
+	_, err := callLockStore(ctx, f, func(ctx context.Context, deliver func(struct{}, error) bool) {
+		if err := f.lockFile(ctx, file.number, func(*openFile) error {
+			lock, err := f.findOrOpenOwner(ctx, file, request)
 			if err != nil {
 				return err
 			}
-			if file.locks == nil {
-				file.locks = map[lockOwner]lockfile.Owner{}
+			former := f.locks.listLocks(file.number)
+			ctx, cancel := f.applyTimeout(ctx)
+			defer cancel()
+			err = action(ctx, lock)
+			f.closeUnusedLocks(file)
+			if !deliver(struct{}{}, err) && err == nil && !slices.Equal(former, f.locks.listLocks(file.number)) {
+				f.undoGrant(lock, request, former)
+				f.closeUnusedLocks(file)
 			}
-			file.locks[request.owner] = lock
+			return nil
+		}); err != nil {
+			deliver(struct{}{}, err)
 		}
-		defer f.closeUnusedLocks(file)
-		ctx, cancel := f.applyTimeout(ctx)
-		defer cancel()
-		return action(ctx, file.locks[request.owner])
 	})
+	return err
+}
+
+// findOrOpenOwner needs the lock of file, which may have been closed once ctx has ended.
+func (f *fileSystem) findOrOpenOwner(ctx context.Context, file *openFile, request lockRecord) (lockfile.Owner, error) {
+	if err := ctx.Err(); err != nil || file.locks[request.owner] != nil {
+		return file.locks[request.owner], err
+	}
+	lock, err := f.openProgramLock(file, request.uid)
+	if err != nil {
+		return nil, err
+	}
+	if file.locks == nil {
+		file.locks = map[lockOwner]lockfile.Owner{}
+	}
+	file.locks[request.owner] = lock
+	return lock, nil
 }
 
 func (f *fileSystem) openLockFile(file *openFile) (lockfile.Owner, error) {
@@ -100,10 +123,10 @@ func (f *fileSystem) acquireMark(ctx context.Context, file *openFile, space clie
 	return lock, err
 }
 
-// closeMark accepts nil.
+// closeMark accepts nil. After hintTimeout, the mark ends in the background.
 func closeMark(mark lockfile.Owner) {
 	if mark != nil {
-		mark.Close()
+		waitBriefly(mark.Close)
 	}
 }
 
@@ -116,33 +139,43 @@ func (f *fileSystem) newHintContext() (context.Context, context.CancelFunc) {
 func (f *fileSystem) shareMark(file *openFile, space client.LockSpace) lockfile.Owner {
 	ctx, cancel := f.newHintContext()
 	defer cancel()
-	mark, _ := f.acquireMark(ctx, file, space, syscall.F_RDLCK)
+	mark, _ := callLockStore(ctx, f, func(ctx context.Context, deliver func(lockfile.Owner, error) bool) {
+		if mark, err := f.acquireMark(ctx, file, space, syscall.F_RDLCK); !deliver(mark, err) {
+			closeMark(mark)
+		}
+	})
 	return mark
 }
 
 // hasMark reports whether any mount holds the mark of space.
 func (f *fileSystem) hasMark(file *openFile, space client.LockSpace) bool {
-	lock, err := f.openLockFile(file)
-	if err != nil {
-		return false
-	}
-	defer lock.Close()
 	ctx, cancel := f.newHintContext()
 	defer cancel()
-	conflict, err := lock.FindRange(ctx, lockfile.Range{Space: space, Type: syscall.F_WRLCK})
-	return err == nil && conflict.Type != syscall.F_UNLCK
+	var conflict lockfile.Range
+	return f.waitForLockStore(ctx, func(ctx context.Context) error {
+		lock, err := f.openLockFile(file)
+		if err == nil {
+			defer lock.Close()
+			conflict, err = lock.FindRange(ctx, lockfile.Range{Space: space, Type: syscall.F_WRLCK})
+		}
+		return err
+	}) == nil && conflict.Type != syscall.F_UNLCK
 }
 
 // GetLk implements fuse.RawFileSystem.
 func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		request := c.parseLockRequest(in)
-		return f.applyToLocks(c.ctx, f.files.find(in.NodeId), request, func(ctx context.Context, lock lockfile.Owner) error {
-			conflict, err := lock.FindRange(ctx, request.getRange())
-			out.Lk = fuse.FileLock{Typ: uint32(conflict.Type), Start: conflict.Start, End: conflict.End}
-			out.Lk.Pid = f.locks.findProcessID(request, out.Lk)
+		var conflict lockfile.Range
+		err := f.applyToLocks(c.ctx, f.files.find(in.NodeId), request, func(ctx context.Context, lock lockfile.Owner) (err error) {
+			conflict, err = lock.FindRange(ctx, request.getRange())
 			return err
 		})
+		if err == nil {
+			out.Lk = fuse.FileLock{Typ: uint32(conflict.Type), Start: conflict.Start, End: conflict.End}
+			out.Lk.Pid = f.locks.findProcessID(request, out.Lk)
+		}
+		return err
 	})
 }
 
@@ -173,7 +206,7 @@ func (f *fileSystem) attemptLock(interrupt <-chan struct{}, in *fuse.LkIn, isBlo
 			return f.clearLock(c.ctx, file, request)
 		}
 		err := f.applyToLocks(c.ctx, file, request, func(ctx context.Context, lock lockfile.Owner) error {
-			if err := f.claimSQLiteIndex(ctx, file, &in.Lk); err != nil {
+			if err := f.claimSQLiteIndex(ctx, file, &request.FileLock); err != nil {
 				return err
 			}
 			return f.acquireLock(ctx, file, lock, request)
@@ -246,7 +279,7 @@ func (f *fileSystem) SetLkw(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Statu
 	var waitingMark lockfile.Owner
 	var detector deadlockDetector
 	defer func() {
-		f.locks.withdrawWait(detector.waiter)
+		detector.stop(f)
 		closeMark(waitingMark)
 	}()
 	file, start := f.files.find(in.NodeId&^aliasMask), time.Now()

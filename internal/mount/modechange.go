@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"os/exec"
 	"sync"
 	"time"
 
@@ -54,7 +53,7 @@ func (s *permissionState) recordReply(attributes *nodeAttributes, isStored bool)
 func (s *permissionState) waitForRefresh(c call) (isRefresh bool) {
 	s.mutex.Lock()
 	ended := s.refreshEnded
-	isRefresh = ended != nil && s.refreshID == c.threadID
+	isRefresh = ended != nil && s.refreshID == c.threadID && c.threadID != 0
 	s.mutex.Unlock()
 	if ended != nil && !isRefresh {
 		select {
@@ -67,28 +66,32 @@ func (s *permissionState) waitForRefresh(c call) (isRefresh bool) {
 
 // startRefresh starts a refresh unless one is running or has started after changeCount changes. It reports whether
 // the end of the current refresh, if any, ensures that the kernel has stored those changes.
-func (s *permissionState) startRefresh(changeCount uint64, startProcess func() (*exec.Cmd, error)) (isSufficient bool) {
+func (f *fileSystem) startRefresh(s *permissionState, changeCount, nodeID uint64, findPath func() string) (isSufficient bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.storedCount >= changeCount || s.refreshEnded != nil {
 		return s.storedCount >= changeCount
 	}
-	s.storedCount = s.changeCount
-	command, err := startProcess()
-	if err != nil {
-		return true
-	}
-	ended := make(chan struct{})
-	s.refreshEnded, s.refreshID = ended, uint32(command.Process.Pid)
+	path, ended := findPath(), make(chan struct{})
+	s.storedCount, s.refreshEnded = s.changeCount, ended
 	endRefresh := sync.OnceFunc(func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
-		s.refreshEnded = nil
+		f.refreshProcesses.remove(uint64(s.refreshID))
+		s.refreshEnded, s.refreshID = nil, 0
 		close(ended)
 	})
 	go func() {
 		defer time.AfterFunc(permissionRefreshTimeout, endRefresh).Stop()
-		_ = command.Wait() // A failure leaves the reply of the caller, which the kernel usually stores.
+		runRefreshProcess(path, func(processID uint32) bool {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			if s.refreshEnded == ended {
+				s.refreshID = processID
+				f.refreshProcesses.put(uint64(processID), nodeID)
+			}
+			return s.refreshEnded == ended
+		})
 		endRefresh()
 	}()
 	return true
@@ -117,18 +120,11 @@ func (f *fileSystem) storePermissions(c call, attributes *nodeAttributes) error 
 		return nil
 	}
 	changeCount := state.recordReply(attributes, false)
-	var started *exec.Cmd
 	for c.ctx.Err() == nil {
-		isSufficient := state.startRefresh(changeCount, func() (_ *exec.Cmd, err error) {
-			started, err = f.refreshProcesses.startProcess(c.nodeID, f.findNodePath(c, attributes))
-			return started, err
-		})
+		isSufficient := f.startRefresh(state, changeCount, c.nodeID, func() string { return f.findNodePath(c, attributes) })
 		if state.waitForRefresh(c) || isSufficient {
 			break
 		}
-	}
-	if started != nil {
-		f.refreshProcesses.remove(uint64(started.Process.Pid))
 	}
 	return c.ctx.Err()
 }
@@ -141,17 +137,7 @@ func (f *fileSystem) storeLinkCount(file *openFile) {
 	state.changeCount++
 	changeCount := state.changeCount
 	state.mutex.Unlock()
-	var started *exec.Cmd
-	state.startRefresh(changeCount, func() (_ *exec.Cmd, err error) {
-		started, err = f.refreshProcesses.startProcess(file.number, f.getPrivatePath(file.number))
-		return started, err
-	})
-	if started != nil {
-		go func() {
-			state.waitForRefresh(call{ctx: context.Background()})
-			f.refreshProcesses.remove(uint64(started.Process.Pid))
-		}()
-	}
+	f.startRefresh(state, changeCount, file.number, func() string { return f.getPrivatePath(file.number) })
 }
 
 // waitForLinkCount precedes the reply to the lookup of a file, if that may be the source of link(2). An unknown call may hold

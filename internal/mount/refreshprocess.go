@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -17,19 +16,20 @@ import (
 // refreshProcessTable holds the node id of each such process, by process id.
 type refreshProcessTable struct{ nodeMap[uint64] }
 
-// startProcess starts a process that calls stat(2) on path, which leads to nodeID. The caller must remove its entry.
-func (t *refreshProcessTable) startProcess(nodeID uint64, path string) (*exec.Cmd, error) {
-	command := newHelperCommand(context.Background(), statName, path)
-	t.mutex.Lock() // The first request of the process must find the entry.
-	defer t.mutex.Unlock()
-	if err := command.Start(); err != nil {
-		return nil, err
+// runRefreshProcess runs a process that calls stat(2) on path, once admit has accepted its id.
+//
+// It holds no mutex: the execve(2) flushes the inherited descriptors of uploads, and so waits for a stalled storage.
+func runRefreshProcess(path string, admit func(processID uint32) bool) {
+	command := newHelperCommand(context.Background(), refreshName, path)
+	input, err := command.StdinPipe()
+	if err != nil || command.Start() != nil {
+		return
 	}
-	if t.byNumber == nil {
-		t.byNumber = map[uint64]uint64{}
+	if admit(uint32(command.Process.Pid)) {
+		_, _ = input.Write([]byte{1})
 	}
-	t.byNumber[uint64(command.Process.Pid)] = nodeID
-	return command, nil
+	input.Close()
+	_ = command.Wait() // A failure leaves the reply of the caller, which the kernel usually stores.
 }
 
 // findNodePath returns a path by which a child process reaches the node of c. It makes no FUSE request.

@@ -10,6 +10,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/platform/blocking"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
@@ -42,9 +43,9 @@ func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, ou
 	return f.serve(interrupt, header, func(c call) error {
 		*out = fuse.StatfsOut{Blocks: nominalBlocks, Bfree: nominalBlocks, Bavail: nominalBlocks, Bsize: nominalBlockSize, Frsize: nominalBlockSize}
 		if f.directory != "" {
-			var space syscall.Statfs_t
-			if err := syscall.Statfs(f.store.Directory(), &space); err != nil {
-				return fmt.Errorf("%w: statfs of %s: %w", syscall.EIO, f.store.Directory(), err)
+			space, err := f.readStorageSpace(c.ctx)
+			if err != nil {
+				return err
 			}
 			out.FromStatfsT(&space)
 		}
@@ -64,6 +65,17 @@ func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, ou
 			}
 		}
 		return nil
+	})
+}
+
+func (f *fileSystem) readStorageSpace(ctx context.Context) (syscall.Statfs_t, error) {
+	ctx, cancel := f.applyTimeout(ctx)
+	defer cancel()
+	return blocking.Call(ctx, func() (space syscall.Statfs_t, _ error) {
+		if err := syscall.Statfs(f.directory, &space); err != nil {
+			return space, fmt.Errorf("%w: statfs of %s: %w", syscall.EIO, f.directory, err)
+		}
+		return space, nil
 	})
 }
 

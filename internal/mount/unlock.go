@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"syscall"
 	"time"
@@ -49,12 +50,14 @@ func (f *fileSystem) runPendingUnlocks(ctx context.Context, file *openFile, comm
 		return err
 	}
 	hasUnlocked := false
-	if err := f.lockFile(ctx, file.number, func(*openFile) error {
-		for unlock := q.dequeue(endCount); unlock != nil; unlock = q.dequeue(endCount) {
-			unlock()
-			hasUnlocked = true
-		}
-		return nil
+	if err := f.waitForLockStore(ctx, func(ctx context.Context) error {
+		return f.lockFile(ctx, file.number, func(*openFile) error {
+			for unlock := q.dequeue(endCount); unlock != nil; unlock = q.dequeue(endCount) {
+				unlock()
+				hasUnlocked = true
+			}
+			return nil
+		})
 	}); err != nil || !hasUnlocked {
 		return err
 	}
@@ -76,7 +79,9 @@ func (f *fileSystem) commitAndUnlock(ctx context.Context, file *openFile, unlock
 		f.files.acquire(file.number)
 		go func() {
 			defer f.files.release(file)
-			_ = f.runPendingUnlocks(f.shutdown.aborted, file, f.waitForCommit) // The locks then end as after a crash.
+			for errors.Is(f.runPendingUnlocks(f.shutdown.aborted, file, f.waitForCommit), context.DeadlineExceeded) {
+				time.Sleep(maxLockPollInterval) // After any other failure, the locks end as after a crash.
+			}
 		}()
 	}
 	return err
@@ -84,6 +89,9 @@ func (f *fileSystem) commitAndUnlock(ctx context.Context, file *openFile, unlock
 
 // dropLocks releases the selected locks of a locked file.
 func (f *fileSystem) dropLocks(file *openFile, isSelected func(lockRecord) bool) {
+	if !f.locks.hasLock(file.number, isSelected) {
+		return // A stalled storage can hold publication.
+	}
 	f.locks.publication.RLock()
 	defer f.locks.publication.RUnlock()
 	removed := f.locks.removeLocks(file.number, isSelected)
@@ -120,6 +128,8 @@ func (f *fileSystem) markClosing(ctx context.Context, file *openFile, handle uin
 	if !f.locks.hasLock(file.number, func(held lockRecord) bool { return held.handle == handle && !held.isProcess }) {
 		return
 	}
+	ctx, cancel := f.applyTimeout(ctx)
+	defer cancel()
 	_ = f.lockFile(ctx, file.number, func(*openFile) error {
 		mark := f.shareMark(file, client.LockSpaceClosing)
 		time.AfterFunc(releaseTimeout, func() { closeMark(mark) })
