@@ -215,7 +215,7 @@ func (f *fileSystem) lowerKernelSize(ctx context.Context, threadID uint32, file 
 		if last := file.lastAttributes.Load(); last != nil && last.ChangeTime > attributes.ChangeTime {
 			attributes = last
 		}
-		if size <= attributes.Size || attempt == maxAttempts || command.Run() != nil {
+		if size <= attributes.Size || attempt == maxAttempts || f.runHelper(ctx, command) != nil {
 			file.kernelSizes.recordLock(size)
 			return
 		}

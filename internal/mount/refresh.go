@@ -77,16 +77,22 @@ func (f *fileSystem) notifyKernel(c call, file *openFile, truncationCount uint64
 func (f *fileSystem) refreshLockedView(ctx context.Context, file *openFile) error {
 	ctx, cancel := f.applyTimeout(ctx)
 	defer cancel()
-	lock, err := f.openLockFile(file)
-	if err == nil {
+	err := f.waitForLockStore(ctx, func(ctx context.Context) error {
+		lock, err := f.openLockFile(file)
+		if err != nil {
+			return err
+		}
 		defer lock.Close()
-		err = lockfile.RecoverCrashedWriters(lock, func(hasCrashed bool) error {
+		return lockfile.RecoverCrashedWriters(lock, func(hasCrashed bool) error {
+			if err := ctx.Err(); err != nil {
+				return err // The lock may have ended.
+			}
 			if f.isReadOnly.Load() && hasCrashed { // The slot stays for a mount that can replace the version.
 				return cmp.Or(file.contents.Load().BeginLock(ctx, false), error(syscall.EROFS))
 			}
 			return file.contents.Load().BeginLock(ctx, hasCrashed)
 		})
-	}
+	})
 	if errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.ESTALE) || errors.Is(err, syscall.EMEDIUMTYPE) {
 		err = nil // No commit changes such a file.
 	}

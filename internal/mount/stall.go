@@ -2,6 +2,7 @@ package mount
 
 import (
 	"context"
+	"os/exec"
 	"syscall"
 	"time"
 
@@ -26,6 +27,14 @@ func callLockStore[Value any](ctx context.Context, f *fileSystem, work func(ctx 
 // waitForLockStore is callLockStore for work that may take effect after its caller has gone.
 func (f *fileSystem) waitForLockStore(ctx context.Context, work func(context.Context) error) error {
 	_, err := callLockStore(ctx, f, func(ctx context.Context, deliver func(struct{}, error) bool) { deliver(struct{}{}, work(ctx)) })
+	return err
+}
+
+// runHelper is command.Run with the timeout of the mount. The execve(2) flushes the descriptors that the child has inherited.
+func (f *fileSystem) runHelper(ctx context.Context, command *exec.Cmd) error {
+	ctx, cancel := f.applyTimeout(ctx)
+	defer cancel()
+	_, err := blocking.Call(ctx, func() (struct{}, error) { return struct{}{}, command.Run() })
 	return err
 }
 
