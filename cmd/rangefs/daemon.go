@@ -13,6 +13,8 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/daemon/monitor"
 	"github.com/mulberry-render-works/rangefs/internal/daemon/node"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
+	"github.com/mulberry-render-works/rangefs/internal/replication/store"
 	"github.com/mulberry-render-works/rangefs/internal/transport/batching"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
@@ -95,6 +97,12 @@ func (d *daemonOptions) buildConfig(options *globalOptions) (config node.Config,
 	config.Managers, config.SnapshotBytesPerSecond = options.managers, int(d.snapshotBytesPerSecond)
 	if config.StateDirectory == "" {
 		return config, newUsageError("--data-dir is empty")
+	}
+	if size := config.StoreTuning.SegmentBytes; size > store.MaxSegmentBytes {
+		return config, newUsageError("--wal-segment-size is %d bytes: expected at most 1GiB", size)
+	}
+	if rate := config.SnapshotBytesPerSecond; rate != 0 && rate < multiraft.MinSnapshotBytesPerSecond {
+		return config, newUsageError("--snapshot-rate is %d bytes per second: expected at least 128KiB, or transfers time out", rate)
 	}
 	if err := validateAddress("--listen", config.ListenAddress); err != nil {
 		return config, err

@@ -66,6 +66,10 @@ as NAME=VALUE. For /etc/fstab, link /sbin/mount.rangefs to this program; see doc
 			if slices.Contains(kernelOptions, "remount") {
 				return mount.Remount(arguments[1], kernelOptions)
 			}
+			if options.hasTopLevelDataDirectory && !command.Flags().Changed("data-dir") {
+				return newUsageError("data-dir in the configuration file is the state directory of a daemon, which a mount does not use; " +
+					"pass --data-dir, or move that key to [manager] or [server]")
+			}
 			if mounting.cacheTimeout < 0 {
 				return newUsageError("--cache-timeout is %s: expected 0 or more", mounting.cacheTimeout)
 			}

@@ -74,6 +74,8 @@ type globalOptions struct {
 	tlsDirectory string
 	timeout      time.Duration
 	configPath   string
+	// hasTopLevelDataDirectory is set if the configuration file has data-dir outside its tables.
+	hasTopLevelDataDirectory bool
 }
 
 func newRootCommand(options *globalOptions) *cobra.Command {

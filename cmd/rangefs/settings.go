@@ -41,6 +41,7 @@ func (o *globalOptions) resolveSettings(command *cobra.Command, _ []string) erro
 			return fmt.Errorf("configuration file %q: %w", path, err)
 		}
 	}
+	o.hasTopLevelDataDirectory = file[configKey{"", "data-dir"}] != ""
 	var failure error
 	flags := command.Flags()
 	flags.VisitAll(func(flag *pflag.Flag) {

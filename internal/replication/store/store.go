@@ -75,12 +75,15 @@ type Tuning struct {
 	CheckpointBytesPerSecond int64
 }
 
+// MaxSegmentBytes bounds Config.SegmentBytes. A position in the WAL has 32 bits for the offset, and a start reads each segment whole.
+const MaxSegmentBytes = 1 << 30
+
 func (c *Config) applyDefaults() {
 	if c.FileSystem == nil {
 		c.FileSystem = disk.System{}
 	}
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
-	c.SegmentBytes = max(cmp.Or(c.SegmentBytes, 8<<20)/disk.BlockSize, 1) * disk.BlockSize
+	c.SegmentBytes = max(min(cmp.Or(c.SegmentBytes, 8<<20), MaxSegmentBytes)/disk.BlockSize, 1) * disk.BlockSize
 	c.CheckpointLogBytes = cmp.Or(c.CheckpointLogBytes, 1<<20)
 	c.MaxLiveLogBytes = cmp.Or(c.MaxLiveLogBytes, 128<<20)
 }
