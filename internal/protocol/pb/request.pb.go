@@ -382,9 +382,12 @@ type Response struct {
 	RestoreErrno uint32            `protobuf:"varint,71,opt,name=restore_errno,json=restoreErrno,proto3" json:"restore_errno,omitempty"`
 	Usages       []*DirectoryUsage `protobuf:"bytes,72,rep,name=usages,proto3" json:"usages,omitempty"`
 	// For TransactionRequest.usage: QuotaFlag bits.
-	QuotaFlags []uint32          `protobuf:"varint,73,rep,packed,name=quota_flags,json=quotaFlags,proto3" json:"quota_flags,omitempty"`
-	Snapshots  []*StoredSnapshot `protobuf:"bytes,74,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
-	LockSets   []*LockSet        `protobuf:"bytes,100,rep,name=lock_sets,json=lockSets,proto3" json:"lock_sets,omitempty"`
+	QuotaFlags []uint32    `protobuf:"varint,73,rep,packed,name=quota_flags,json=quotaFlags,proto3" json:"quota_flags,omitempty"`
+	UsageReply *UsageReply `protobuf:"bytes,77,opt,name=usage_reply,json=usageReply,proto3" json:"usage_reply,omitempty"`
+	// For TransactionRequest.fetch: Fetched.trashed_size.
+	TrashedSize uint64            `protobuf:"varint,78,opt,name=trashed_size,json=trashedSize,proto3" json:"trashed_size,omitempty"`
+	Snapshots   []*StoredSnapshot `protobuf:"bytes,74,rep,name=snapshots,proto3" json:"snapshots,omitempty"`
+	LockSets    []*LockSet        `protobuf:"bytes,100,rep,name=lock_sets,json=lockSets,proto3" json:"lock_sets,omitempty"`
 	// For TransactionRequest.fetch: Fetched.generation.
 	Generation uint64 `protobuf:"fixed64,45,opt,name=generation,proto3" json:"generation,omitempty"`
 	// For a read with accepts_follower, unless zero: the follower to which the client should send its next one. Cluster version 3.
@@ -661,6 +664,20 @@ func (x *Response) GetQuotaFlags() []uint32 {
 	return nil
 }
 
+func (x *Response) GetUsageReply() *UsageReply {
+	if x != nil {
+		return x.UsageReply
+	}
+	return nil
+}
+
+func (x *Response) GetTrashedSize() uint64 {
+	if x != nil {
+		return x.TrashedSize
+	}
+	return 0
+}
+
 func (x *Response) GetSnapshots() []*StoredSnapshot {
 	if x != nil {
 		return x.Snapshots
@@ -749,7 +766,7 @@ const file_request_proto_rawDesc = "" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
 	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\x12\x1f\n" +
 	"\vorigin_host\x18Z \x01(\tR\n" +
-	"originHost\"\xcc\f\n" +
+	"originHost\"\xa5\r\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -790,7 +807,10 @@ const file_request_proto_rawDesc = "" +
 	"\rrestore_errno\x18G \x01(\rR\frestoreErrno\x12/\n" +
 	"\x06usages\x18H \x03(\v2\x17.rangefs.DirectoryUsageR\x06usages\x12\x1f\n" +
 	"\vquota_flags\x18I \x03(\rR\n" +
-	"quotaFlags\x125\n" +
+	"quotaFlags\x124\n" +
+	"\vusage_reply\x18M \x01(\v2\x13.rangefs.UsageReplyR\n" +
+	"usageReply\x12!\n" +
+	"\ftrashed_size\x18N \x01(\x04R\vtrashedSize\x125\n" +
 	"\tsnapshots\x18J \x03(\v2\x17.rangefs.StoredSnapshotR\tsnapshots\x12-\n" +
 	"\tlock_sets\x18d \x03(\v2\x10.rangefs.LockSetR\blockSets\x12\x1e\n" +
 	"\n" +
@@ -853,10 +873,11 @@ var file_request_proto_goTypes = []any{
 	(*EdgeReply)(nil),          // 16: rangefs.EdgeReply
 	(*TrashPage)(nil),          // 17: rangefs.TrashPage
 	(*DirectoryUsage)(nil),     // 18: rangefs.DirectoryUsage
-	(*StoredSnapshot)(nil),     // 19: rangefs.StoredSnapshot
-	(*LockSet)(nil),            // 20: rangefs.LockSet
-	(*ReadIndexReply)(nil),     // 21: rangefs.ReadIndexReply
-	(*ClientRule)(nil),         // 22: rangefs.ClientRule
+	(*UsageReply)(nil),         // 19: rangefs.UsageReply
+	(*StoredSnapshot)(nil),     // 20: rangefs.StoredSnapshot
+	(*LockSet)(nil),            // 21: rangefs.LockSet
+	(*ReadIndexReply)(nil),     // 22: rangefs.ReadIndexReply
+	(*ClientRule)(nil),         // 23: rangefs.ClientRule
 }
 var file_request_proto_depIdxs = []int32{
 	3,  // 0: rangefs.Request.credentials:type_name -> rangefs.Credentials
@@ -876,15 +897,16 @@ var file_request_proto_depIdxs = []int32{
 	16, // 14: rangefs.Response.edge_reply:type_name -> rangefs.EdgeReply
 	17, // 15: rangefs.Response.trash:type_name -> rangefs.TrashPage
 	18, // 16: rangefs.Response.usages:type_name -> rangefs.DirectoryUsage
-	19, // 17: rangefs.Response.snapshots:type_name -> rangefs.StoredSnapshot
-	20, // 18: rangefs.Response.lock_sets:type_name -> rangefs.LockSet
-	21, // 19: rangefs.Response.read_index:type_name -> rangefs.ReadIndexReply
-	22, // 20: rangefs.Response.client_rule:type_name -> rangefs.ClientRule
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	19, // 17: rangefs.Response.usage_reply:type_name -> rangefs.UsageReply
+	20, // 18: rangefs.Response.snapshots:type_name -> rangefs.StoredSnapshot
+	21, // 19: rangefs.Response.lock_sets:type_name -> rangefs.LockSet
+	22, // 20: rangefs.Response.read_index:type_name -> rangefs.ReadIndexReply
+	23, // 21: rangefs.Response.client_rule:type_name -> rangefs.ClientRule
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_request_proto_init() }

@@ -91,6 +91,8 @@ func (m *Response) CloneVT() *Response {
 	r.EdgeReply = m.EdgeReply.CloneVT()
 	r.Trash = m.Trash.CloneVT()
 	r.RestoreErrno = m.RestoreErrno
+	r.UsageReply = m.UsageReply.CloneVT()
+	r.TrashedSize = m.TrashedSize
 	r.Generation = m.Generation
 	r.ReadReplicaId = m.ReadReplicaId
 	r.ReadIndex = m.ReadIndex.CloneVT()
@@ -488,6 +490,12 @@ func (this *Response) EqualVT(that *Response) bool {
 			}
 		}
 	}
+	if !this.UsageReply.EqualVT(that.UsageReply) {
+		return false
+	}
+	if this.TrashedSize != that.TrashedSize {
+		return false
+	}
 	if !this.ClientRule.EqualVT(that.ClientRule) {
 		return false
 	}
@@ -778,6 +786,25 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.TrashedSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashedSize))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xf0
+	}
+	if m.UsageReply != nil {
+		size, err := m.UsageReply.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xea
 	}
 	if len(m.Snapshots) > 0 {
 		for iNdEx := len(m.Snapshots) - 1; iNdEx >= 0; iNdEx-- {
@@ -1410,6 +1437,13 @@ func (m *Response) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UsageReply != nil {
+		l = m.UsageReply.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TrashedSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashedSize))
 	}
 	if m.ClientRule != nil {
 		l = m.ClientRule.SizeVT()
@@ -3201,6 +3235,61 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 77:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UsageReply", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UsageReply == nil {
+				m.UsageReply = &UsageReply{}
+			}
+			if err := m.UsageReply.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 78:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashedSize", wireType)
+			}
+			m.TrashedSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashedSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ClientRule", wireType)

@@ -141,6 +141,8 @@ type Step struct {
 	TrashSequence uint64 `protobuf:"varint,70,opt,name=trash_sequence,json=trashSequence,proto3" json:"trash_sequence,omitempty"`
 	// With STEP_KIND_RELINK_INODE: checks that the inode exists or is in the trash, and takes it from there.
 	RestoresInode bool `protobuf:"varint,71,opt,name=restores_inode,json=restoresInode,proto3" json:"restores_inode,omitempty"`
+	// With restores_inode: the inode is in the trash, so the inode quota counts the step as a creation. Cluster version 4.
+	LeavesTrash bool `protobuf:"varint,74,opt,name=leaves_trash,json=leavesTrash,proto3" json:"leaves_trash,omitempty"`
 	// With STEP_KIND_TOUCH_DIRECTORY: the modification time becomes this, or stays.
 	RestoredModifyTime *int64 `protobuf:"fixed64,72,opt,name=restored_modify_time,json=restoredModifyTime,proto3,oneof" json:"restored_modify_time,omitempty"`
 	KeepsModifyTime    bool   `protobuf:"varint,73,opt,name=keeps_modify_time,json=keepsModifyTime,proto3" json:"keeps_modify_time,omitempty"`
@@ -308,6 +310,13 @@ func (x *Step) GetTrashSequence() uint64 {
 func (x *Step) GetRestoresInode() bool {
 	if x != nil {
 		return x.RestoresInode
+	}
+	return false
+}
+
+func (x *Step) GetLeavesTrash() bool {
+	if x != nil {
+		return x.LeavesTrash
 	}
 	return false
 }
@@ -1081,6 +1090,8 @@ type Fetched struct {
 	IsUnavailable bool `protobuf:"varint,5,opt,name=is_unavailable,json=isUnavailable,proto3" json:"is_unavailable,omitempty"`
 	// Of an absent inode: why it cannot be taken from the trash, or zero.
 	RestoreErrno uint32 `protobuf:"varint,70,opt,name=restore_errno,json=restoreErrno,proto3" json:"restore_errno,omitempty"`
+	// Of an inode in the trash: the bytes that it would add to usage.
+	TrashedSize uint64 `protobuf:"varint,71,opt,name=trashed_size,json=trashedSize,proto3" json:"trashed_size,omitempty"`
 	// Of an inode number; zero if it has not been issued.
 	Generation    uint64 `protobuf:"fixed64,45,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1155,6 +1166,13 @@ func (x *Fetched) GetIsUnavailable() bool {
 func (x *Fetched) GetRestoreErrno() uint32 {
 	if x != nil {
 		return x.RestoreErrno
+	}
+	return 0
+}
+
+func (x *Fetched) GetTrashedSize() uint64 {
+	if x != nil {
+		return x.TrashedSize
 	}
 	return 0
 }
@@ -1522,7 +1540,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"\x11transaction.proto\x12\arangefs\x1a\x0econtents.proto\x1a\n" +
-	"edge.proto\x1a\vlease.proto\x1a\vusage.proto\"\xa2\a\n" +
+	"edge.proto\x1a\vlease.proto\x1a\vusage.proto\"\xc5\a\n" +
 	"\x04Step\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.StepKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1548,7 +1566,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\vremover_uid\x18\a \x01(\rR\n" +
 	"removerUid\x12%\n" +
 	"\x0etrash_sequence\x18F \x01(\x04R\rtrashSequence\x12%\n" +
-	"\x0erestores_inode\x18G \x01(\bR\rrestoresInode\x125\n" +
+	"\x0erestores_inode\x18G \x01(\bR\rrestoresInode\x12!\n" +
+	"\fleaves_trash\x18J \x01(\bR\vleavesTrash\x125\n" +
 	"\x14restored_modify_time\x18H \x01(\x10H\x00R\x12restoredModifyTime\x88\x01\x01\x12*\n" +
 	"\x11keeps_modify_time\x18I \x01(\bR\x0fkeepsModifyTime\x12\x1d\n" +
 	"\n" +
@@ -1613,7 +1632,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\tReadShare\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x1a\n" +
-	"\bfraction\x18\x02 \x01(\x02R\bfraction\"\xe0\x01\n" +
+	"\bfraction\x18\x02 \x01(\x02R\bfraction\"\x83\x02\n" +
 	"\aFetched\x12\x1e\n" +
 	"\n" +
 	"attributes\x18\x01 \x01(\fR\n" +
@@ -1623,7 +1642,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12\x12\n" +
 	"\x04type\x18\x04 \x01(\rR\x04type\x12%\n" +
 	"\x0eis_unavailable\x18\x05 \x01(\bR\risUnavailable\x12#\n" +
-	"\rrestore_errno\x18F \x01(\rR\frestoreErrno\x12\x1e\n" +
+	"\rrestore_errno\x18F \x01(\rR\frestoreErrno\x12!\n" +
+	"\ftrashed_size\x18G \x01(\x04R\vtrashedSize\x12\x1e\n" +
 	"\n" +
 	"generation\x18- \x01(\x06R\n" +
 	"generation\"\xcc\x01\n" +

@@ -40,6 +40,7 @@ func (m *Step) CloneVT() *Step {
 	r.RemoverUid = m.RemoverUid
 	r.TrashSequence = m.TrashSequence
 	r.RestoresInode = m.RestoresInode
+	r.LeavesTrash = m.LeavesTrash
 	r.KeepsModifyTime = m.KeepsModifyTime
 	r.NewParent = m.NewParent
 	r.FormerParent = m.FormerParent
@@ -326,6 +327,7 @@ func (m *Fetched) CloneVT() *Fetched {
 	r.Type = m.Type
 	r.IsUnavailable = m.IsUnavailable
 	r.RestoreErrno = m.RestoreErrno
+	r.TrashedSize = m.TrashedSize
 	r.Generation = m.Generation
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -553,6 +555,9 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.KeepsModifyTime != that.KeepsModifyTime {
+		return false
+	}
+	if this.LeavesTrash != that.LeavesTrash {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -934,6 +939,9 @@ func (this *Fetched) EqualVT(that *Fetched) bool {
 	if this.RestoreErrno != that.RestoreErrno {
 		return false
 	}
+	if this.TrashedSize != that.TrashedSize {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1169,6 +1177,18 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeavesTrash {
+		i--
+		if m.LeavesTrash {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.KeepsModifyTime {
 		i--
@@ -2056,6 +2076,13 @@ func (m *Fetched) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TrashedSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TrashedSize))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.RestoreErrno != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreErrno))
 		i--
@@ -2529,6 +2556,9 @@ func (m *Step) SizeVT() (n int) {
 	if m.KeepsModifyTime {
 		n += 3
 	}
+	if m.LeavesTrash {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2804,6 +2834,9 @@ func (m *Fetched) SizeVT() (n int) {
 	}
 	if m.RestoreErrno != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreErrno))
+	}
+	if m.TrashedSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TrashedSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3528,6 +3561,26 @@ func (m *Step) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.KeepsModifyTime = bool(v != 0)
+		case 74:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeavesTrash", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LeavesTrash = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5330,6 +5383,25 @@ func (m *Fetched) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.RestoreErrno |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashedSize", wireType)
+			}
+			m.TrashedSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TrashedSize |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

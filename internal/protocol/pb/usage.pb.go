@@ -30,6 +30,8 @@ const (
 	QuotaFlag_QUOTA_FLAG_NONE           QuotaFlag = 0
 	QuotaFlag_QUOTA_FLAG_BYTES_REACHED  QuotaFlag = 2
 	QuotaFlag_QUOTA_FLAG_INODES_REACHED QuotaFlag = 4
+	// The directory itself has a limit of bytes, and files whose inodes the sender owns. Cluster version 4.
+	QuotaFlag_QUOTA_FLAG_HAS_BYTE_LIMIT QuotaFlag = 8
 )
 
 // Enum value maps for QuotaFlag.
@@ -38,11 +40,13 @@ var (
 		0: "QUOTA_FLAG_NONE",
 		2: "QUOTA_FLAG_BYTES_REACHED",
 		4: "QUOTA_FLAG_INODES_REACHED",
+		8: "QUOTA_FLAG_HAS_BYTE_LIMIT",
 	}
 	QuotaFlag_value = map[string]int32{
 		"QUOTA_FLAG_NONE":           0,
 		"QUOTA_FLAG_BYTES_REACHED":  2,
 		"QUOTA_FLAG_INODES_REACHED": 4,
+		"QUOTA_FLAG_HAS_BYTE_LIMIT": 8,
 	}
 )
 
@@ -329,11 +333,13 @@ func (x *UsageReport) GetPartitionMask() uint64 {
 
 // UsageClaim states that a directory had a dentry for an inode.
 type UsageClaim struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inode         uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
-	Directory     uint64                 `protobuf:"varint,2,opt,name=directory,proto3" json:"directory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Inode     uint64                 `protobuf:"varint,1,opt,name=inode,proto3" json:"inode,omitempty"`
+	Directory uint64                 `protobuf:"varint,2,opt,name=directory,proto3" json:"directory,omitempty"`
+	// The dentries of the directory for the inode that precede this one. Cluster version 4.
+	EarlierNameCount uint32 `protobuf:"varint,3,opt,name=earlier_name_count,json=earlierNameCount,proto3" json:"earlier_name_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *UsageClaim) Reset() {
@@ -380,6 +386,13 @@ func (x *UsageClaim) GetDirectory() uint64 {
 	return 0
 }
 
+func (x *UsageClaim) GetEarlierNameCount() uint32 {
+	if x != nil {
+		return x.EarlierNameCount
+	}
+	return 0
+}
+
 // UsageRequest goes from the leader of one partition to the partition that owns the directories of reports and queries, and
 // the inodes of claims. Returns quota_flags, for the directories of reports and then for queries.
 type UsageRequest struct {
@@ -395,9 +408,16 @@ type UsageRequest struct {
 	// nothing else: the file system has a quota that is near, so the recipient reports more often for a while.
 	IsUrgent bool `protobuf:"varint,6,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// The request has nothing else. It succeeds once the recipient has passed on every decrease that it had before.
-	IsFlush       bool `protobuf:"varint,7,opt,name=is_flush,json=isFlush,proto3" json:"is_flush,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsFlush bool `protobuf:"varint,7,opt,name=is_flush,json=isFlush,proto3" json:"is_flush,omitempty"`
+	// The next fields need cluster version 4.
+	// The request has one query. Its flags are those of the recipient's own quotas, by audits that start after the request.
+	IsCheck bool `protobuf:"varint,8,opt,name=is_check,json=isCheck,proto3" json:"is_check,omitempty"`
+	// For the repetition of a check: UsageReply.pending_arrival_index.
+	ArrivalIndex uint64 `protobuf:"varint,9,opt,name=arrival_index,json=arrivalIndex,proto3" json:"arrival_index,omitempty"`
+	// The request has nothing else. These directories of the sender have a limit of bytes, and files whose inodes the recipient owns.
+	LimitedDirectories []uint64 `protobuf:"varint,10,rep,packed,name=limited_directories,json=limitedDirectories,proto3" json:"limited_directories,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *UsageRequest) Reset() {
@@ -479,6 +499,108 @@ func (x *UsageRequest) GetIsFlush() bool {
 	return false
 }
 
+func (x *UsageRequest) GetIsCheck() bool {
+	if x != nil {
+		return x.IsCheck
+	}
+	return false
+}
+
+func (x *UsageRequest) GetArrivalIndex() uint64 {
+	if x != nil {
+		return x.ArrivalIndex
+	}
+	return 0
+}
+
+func (x *UsageRequest) GetLimitedDirectories() []uint64 {
+	if x != nil {
+		return x.LimitedDirectories
+	}
+	return nil
+}
+
+// UsageReply completes the response to a UsageRequest. Cluster version 4.
+type UsageReply struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Parallel to quota_flags, or empty. With QUOTA_FLAG_HAS_BYTE_LIMIT: the bytes that the sender's files of the directory may have.
+	ByteLimits []uint64 `protobuf:"varint,1,rep,packed,name=byte_limits,json=byteLimits,proto3" json:"byte_limits,omitempty"`
+	// For a flush: the recipient's count of changes of usage at its start, and the highest start of a partition that has reported to it.
+	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	HighestSender uint64 `protobuf:"varint,3,opt,name=highest_sender,json=highestSender,proto3" json:"highest_sender,omitempty"`
+	// For a check, unless zero: an audit is still running, and the sender repeats the check with this index.
+	PendingArrivalIndex uint64 `protobuf:"varint,4,opt,name=pending_arrival_index,json=pendingArrivalIndex,proto3" json:"pending_arrival_index,omitempty"`
+	// For a check, unless zero: the ancestor in another partition, at or above which a limit may be reached.
+	NextDirectory uint64 `protobuf:"varint,5,opt,name=next_directory,json=nextDirectory,proto3" json:"next_directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageReply) Reset() {
+	*x = UsageReply{}
+	mi := &file_usage_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageReply) ProtoMessage() {}
+
+func (x *UsageReply) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageReply.ProtoReflect.Descriptor instead.
+func (*UsageReply) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UsageReply) GetByteLimits() []uint64 {
+	if x != nil {
+		return x.ByteLimits
+	}
+	return nil
+}
+
+func (x *UsageReply) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
+}
+
+func (x *UsageReply) GetHighestSender() uint64 {
+	if x != nil {
+		return x.HighestSender
+	}
+	return 0
+}
+
+func (x *UsageReply) GetPendingArrivalIndex() uint64 {
+	if x != nil {
+		return x.PendingArrivalIndex
+	}
+	return 0
+}
+
+func (x *UsageReply) GetNextDirectory() uint64 {
+	if x != nil {
+		return x.NextDirectory
+	}
+	return 0
+}
+
 // UsageChange names a report that is due.
 type UsageChange struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -494,7 +616,7 @@ type UsageChange struct {
 
 func (x *UsageChange) Reset() {
 	*x = UsageChange{}
-	mi := &file_usage_proto_msgTypes[5]
+	mi := &file_usage_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +628,7 @@ func (x *UsageChange) String() string {
 func (*UsageChange) ProtoMessage() {}
 
 func (x *UsageChange) ProtoReflect() protoreflect.Message {
-	mi := &file_usage_proto_msgTypes[5]
+	mi := &file_usage_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +641,7 @@ func (x *UsageChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageChange.ProtoReflect.Descriptor instead.
 func (*UsageChange) Descriptor() ([]byte, []int) {
-	return file_usage_proto_rawDescGZIP(), []int{5}
+	return file_usage_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UsageChange) GetDirectory() uint64 {
@@ -551,16 +673,20 @@ func (x *UsageChange) GetReleasedInodeCount() uint64 {
 }
 
 type QuotaFlags struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Directory     uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
-	Flags         uint32                 `protobuf:"varint,2,opt,name=flags,proto3" json:"flags,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Flags     uint32                 `protobuf:"varint,2,opt,name=flags,proto3" json:"flags,omitempty"`
+	// The next fields need cluster version 4.
+	ByteLimit uint64 `protobuf:"varint,3,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
+	// Unless zero: the flags are the result of checks that the leader has started after applying this index.
+	CheckedIndex  uint64 `protobuf:"varint,4,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QuotaFlags) Reset() {
 	*x = QuotaFlags{}
-	mi := &file_usage_proto_msgTypes[6]
+	mi := &file_usage_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +698,7 @@ func (x *QuotaFlags) String() string {
 func (*QuotaFlags) ProtoMessage() {}
 
 func (x *QuotaFlags) ProtoReflect() protoreflect.Message {
-	mi := &file_usage_proto_msgTypes[6]
+	mi := &file_usage_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +711,7 @@ func (x *QuotaFlags) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaFlags.ProtoReflect.Descriptor instead.
 func (*QuotaFlags) Descriptor() ([]byte, []int) {
-	return file_usage_proto_rawDescGZIP(), []int{6}
+	return file_usage_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *QuotaFlags) GetDirectory() uint64 {
@@ -598,6 +724,20 @@ func (x *QuotaFlags) GetDirectory() uint64 {
 func (x *QuotaFlags) GetFlags() uint32 {
 	if x != nil {
 		return x.Flags
+	}
+	return 0
+}
+
+func (x *QuotaFlags) GetByteLimit() uint64 {
+	if x != nil {
+		return x.ByteLimit
+	}
+	return 0
+}
+
+func (x *QuotaFlags) GetCheckedIndex() uint64 {
+	if x != nil {
+		return x.CheckedIndex
 	}
 	return 0
 }
@@ -627,7 +767,7 @@ type UsageSettlement struct {
 
 func (x *UsageSettlement) Reset() {
 	*x = UsageSettlement{}
-	mi := &file_usage_proto_msgTypes[7]
+	mi := &file_usage_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +779,7 @@ func (x *UsageSettlement) String() string {
 func (*UsageSettlement) ProtoMessage() {}
 
 func (x *UsageSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_usage_proto_msgTypes[7]
+	mi := &file_usage_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +792,7 @@ func (x *UsageSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSettlement.ProtoReflect.Descriptor instead.
 func (*UsageSettlement) Descriptor() ([]byte, []int) {
-	return file_usage_proto_rawDescGZIP(), []int{7}
+	return file_usage_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UsageSettlement) GetLocalChanges() []*UsageChange {
@@ -759,11 +899,12 @@ const file_usage_proto_rawDesc = "" +
 	"\x0ereleased_bytes\x18\x05 \x01(\x04R\rreleasedBytes\x120\n" +
 	"\x14released_inode_count\x18\x06 \x01(\x04R\x12releasedInodeCount\x12\x16\n" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12%\n" +
-	"\x0epartition_mask\x18\b \x01(\x06R\rpartitionMask\"@\n" +
+	"\x0epartition_mask\x18\b \x01(\x06R\rpartitionMask\"n\n" +
 	"\n" +
 	"UsageClaim\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1c\n" +
-	"\tdirectory\x18\x02 \x01(\x04R\tdirectory\"\xf1\x01\n" +
+	"\tdirectory\x18\x02 \x01(\x04R\tdirectory\x12,\n" +
+	"\x12earlier_name_count\x18\x03 \x01(\rR\x10earlierNameCount\"\xe2\x02\n" +
 	"\fUsageRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +
@@ -771,16 +912,31 @@ const file_usage_proto_rawDesc = "" +
 	"\x06claims\x18\x04 \x03(\v2\x13.rangefs.UsageClaimR\x06claims\x12\x18\n" +
 	"\aqueries\x18\x05 \x03(\x04R\aqueries\x12\x1b\n" +
 	"\tis_urgent\x18\x06 \x01(\bR\bisUrgent\x12\x19\n" +
-	"\bis_flush\x18\a \x01(\bR\aisFlush\"\xa9\x01\n" +
+	"\bis_flush\x18\a \x01(\bR\aisFlush\x12\x19\n" +
+	"\bis_check\x18\b \x01(\bR\aisCheck\x12#\n" +
+	"\rarrival_index\x18\t \x01(\x04R\farrivalIndex\x12/\n" +
+	"\x13limited_directories\x18\n" +
+	" \x03(\x04R\x12limitedDirectories\"\xcb\x01\n" +
+	"\n" +
+	"UsageReply\x12\x1f\n" +
+	"\vbyte_limits\x18\x01 \x03(\x04R\n" +
+	"byteLimits\x12\x1a\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
+	"\x0ehighest_sender\x18\x03 \x01(\x04R\rhighestSender\x122\n" +
+	"\x15pending_arrival_index\x18\x04 \x01(\x04R\x13pendingArrivalIndex\x12%\n" +
+	"\x0enext_directory\x18\x05 \x01(\x04R\rnextDirectory\"\xa9\x01\n" +
 	"\vUsageChange\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12#\n" +
 	"\rformer_parent\x18\x02 \x01(\x04R\fformerParent\x12%\n" +
 	"\x0ereleased_bytes\x18\x03 \x01(\x04R\rreleasedBytes\x120\n" +
-	"\x14released_inode_count\x18\x04 \x01(\x04R\x12releasedInodeCount\"@\n" +
+	"\x14released_inode_count\x18\x04 \x01(\x04R\x12releasedInodeCount\"\x84\x01\n" +
 	"\n" +
 	"QuotaFlags\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x14\n" +
-	"\x05flags\x18\x02 \x01(\rR\x05flags\"\x8b\x04\n" +
+	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x1d\n" +
+	"\n" +
+	"byte_limit\x18\x03 \x01(\x04R\tbyteLimit\x12#\n" +
+	"\rchecked_index\x18\x04 \x01(\x04R\fcheckedIndex\"\x8b\x04\n" +
 	"\x0fUsageSettlement\x129\n" +
 	"\rlocal_changes\x18\x01 \x03(\v2\x14.rangefs.UsageChangeR\flocalChanges\x12?\n" +
 	"\x10reported_changes\x18\x02 \x03(\v2\x14.rangefs.UsageChangeR\x0freportedChanges\x12\x1a\n" +
@@ -798,11 +954,12 @@ const file_usage_proto_rawDesc = "" +
 	"\x0edropped_audits\x18\v \x03(\x04R\rdroppedAuditsB\r\n" +
 	"\v_scan_startB\f\n" +
 	"\n" +
-	"_next_scan*]\n" +
+	"_next_scan*|\n" +
 	"\tQuotaFlag\x12\x13\n" +
 	"\x0fQUOTA_FLAG_NONE\x10\x00\x12\x1c\n" +
 	"\x18QUOTA_FLAG_BYTES_REACHED\x10\x02\x12\x1d\n" +
-	"\x19QUOTA_FLAG_INODES_REACHED\x10\x04B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x19QUOTA_FLAG_INODES_REACHED\x10\x04\x12\x1d\n" +
+	"\x19QUOTA_FLAG_HAS_BYTE_LIMIT\x10\bB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_usage_proto_rawDescOnce sync.Once
@@ -817,7 +974,7 @@ func file_usage_proto_rawDescGZIP() []byte {
 }
 
 var file_usage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_usage_proto_goTypes = []any{
 	(QuotaFlag)(0),          // 0: rangefs.QuotaFlag
 	(*DirectoryQuota)(nil),  // 1: rangefs.DirectoryQuota
@@ -825,17 +982,18 @@ var file_usage_proto_goTypes = []any{
 	(*UsageReport)(nil),     // 3: rangefs.UsageReport
 	(*UsageClaim)(nil),      // 4: rangefs.UsageClaim
 	(*UsageRequest)(nil),    // 5: rangefs.UsageRequest
-	(*UsageChange)(nil),     // 6: rangefs.UsageChange
-	(*QuotaFlags)(nil),      // 7: rangefs.QuotaFlags
-	(*UsageSettlement)(nil), // 8: rangefs.UsageSettlement
+	(*UsageReply)(nil),      // 6: rangefs.UsageReply
+	(*UsageChange)(nil),     // 7: rangefs.UsageChange
+	(*QuotaFlags)(nil),      // 8: rangefs.QuotaFlags
+	(*UsageSettlement)(nil), // 9: rangefs.UsageSettlement
 }
 var file_usage_proto_depIdxs = []int32{
 	1, // 0: rangefs.DirectoryUsage.quota:type_name -> rangefs.DirectoryQuota
 	3, // 1: rangefs.UsageRequest.reports:type_name -> rangefs.UsageReport
 	4, // 2: rangefs.UsageRequest.claims:type_name -> rangefs.UsageClaim
-	6, // 3: rangefs.UsageSettlement.local_changes:type_name -> rangefs.UsageChange
-	6, // 4: rangefs.UsageSettlement.reported_changes:type_name -> rangefs.UsageChange
-	7, // 5: rangefs.UsageSettlement.quota_flags:type_name -> rangefs.QuotaFlags
+	7, // 3: rangefs.UsageSettlement.local_changes:type_name -> rangefs.UsageChange
+	7, // 4: rangefs.UsageSettlement.reported_changes:type_name -> rangefs.UsageChange
+	8, // 5: rangefs.UsageSettlement.quota_flags:type_name -> rangefs.QuotaFlags
 	4, // 6: rangefs.UsageSettlement.claims:type_name -> rangefs.UsageClaim
 	7, // [7:7] is the sub-list for method output_type
 	7, // [7:7] is the sub-list for method input_type
@@ -849,14 +1007,14 @@ func file_usage_proto_init() {
 	if File_usage_proto != nil {
 		return
 	}
-	file_usage_proto_msgTypes[7].OneofWrappers = []any{}
+	file_usage_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_usage_proto_rawDesc), len(file_usage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -92,6 +92,7 @@ func (m *UsageClaim) CloneVT() *UsageClaim {
 	r := new(UsageClaim)
 	r.Inode = m.Inode
 	r.Directory = m.Directory
+	r.EarlierNameCount = m.EarlierNameCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -112,6 +113,8 @@ func (m *UsageRequest) CloneVT() *UsageRequest {
 	r.Sequence = m.Sequence
 	r.IsUrgent = m.IsUrgent
 	r.IsFlush = m.IsFlush
+	r.IsCheck = m.IsCheck
+	r.ArrivalIndex = m.ArrivalIndex
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*UsageReport, len(rhs))
 		for k, v := range rhs {
@@ -131,6 +134,11 @@ func (m *UsageRequest) CloneVT() *UsageRequest {
 		copy(tmpContainer, rhs)
 		r.Queries = tmpContainer
 	}
+	if rhs := m.LimitedDirectories; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.LimitedDirectories = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -139,6 +147,31 @@ func (m *UsageRequest) CloneVT() *UsageRequest {
 }
 
 func (m *UsageRequest) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *UsageReply) CloneVT() *UsageReply {
+	if m == nil {
+		return (*UsageReply)(nil)
+	}
+	r := new(UsageReply)
+	r.Sequence = m.Sequence
+	r.HighestSender = m.HighestSender
+	r.PendingArrivalIndex = m.PendingArrivalIndex
+	r.NextDirectory = m.NextDirectory
+	if rhs := m.ByteLimits; rhs != nil {
+		tmpContainer := make([]uint64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.ByteLimits = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *UsageReply) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -169,6 +202,8 @@ func (m *QuotaFlags) CloneVT() *QuotaFlags {
 	r := new(QuotaFlags)
 	r.Directory = m.Directory
 	r.Flags = m.Flags
+	r.ByteLimit = m.ByteLimit
+	r.CheckedIndex = m.CheckedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -366,6 +401,9 @@ func (this *UsageClaim) EqualVT(that *UsageClaim) bool {
 	if this.Directory != that.Directory {
 		return false
 	}
+	if this.EarlierNameCount != that.EarlierNameCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -437,11 +475,63 @@ func (this *UsageRequest) EqualVT(that *UsageRequest) bool {
 	if this.IsFlush != that.IsFlush {
 		return false
 	}
+	if this.IsCheck != that.IsCheck {
+		return false
+	}
+	if this.ArrivalIndex != that.ArrivalIndex {
+		return false
+	}
+	if len(this.LimitedDirectories) != len(that.LimitedDirectories) {
+		return false
+	}
+	for i, vx := range this.LimitedDirectories {
+		vy := that.LimitedDirectories[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *UsageRequest) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*UsageRequest)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *UsageReply) EqualVT(that *UsageReply) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.ByteLimits) != len(that.ByteLimits) {
+		return false
+	}
+	for i, vx := range this.ByteLimits {
+		vy := that.ByteLimits[i]
+		if vx != vy {
+			return false
+		}
+	}
+	if this.Sequence != that.Sequence {
+		return false
+	}
+	if this.HighestSender != that.HighestSender {
+		return false
+	}
+	if this.PendingArrivalIndex != that.PendingArrivalIndex {
+		return false
+	}
+	if this.NextDirectory != that.NextDirectory {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *UsageReply) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*UsageReply)
 	if !ok {
 		return false
 	}
@@ -485,6 +575,12 @@ func (this *QuotaFlags) EqualVT(that *QuotaFlags) bool {
 		return false
 	}
 	if this.Flags != that.Flags {
+		return false
+	}
+	if this.ByteLimit != that.ByteLimit {
+		return false
+	}
+	if this.CheckedIndex != that.CheckedIndex {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -856,6 +952,11 @@ func (m *UsageClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EarlierNameCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierNameCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Directory != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Directory))
 		i--
@@ -899,6 +1000,41 @@ func (m *UsageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LimitedDirectories) > 0 {
+		var pksize2 int
+		for _, num := range m.LimitedDirectories {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.LimitedDirectories {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.ArrivalIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArrivalIndex))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.IsCheck {
+		i--
+		if m.IsCheck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.IsFlush {
 		i--
 		if m.IsFlush {
@@ -920,22 +1056,22 @@ func (m *UsageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x30
 	}
 	if len(m.Queries) > 0 {
-		var pksize2 int
+		var pksize4 int
 		for _, num := range m.Queries {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize2
-		j1 := i
+		i -= pksize4
+		j3 := i
 		for _, num := range m.Queries {
 			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j1++
+				j3++
 			}
-			dAtA[j1] = uint8(num)
-			j1++
+			dAtA[j3] = uint8(num)
+			j3++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -972,6 +1108,79 @@ func (m *UsageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sender))
 		i--
 		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *UsageReply) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *UsageReply) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *UsageReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NextDirectory != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextDirectory))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.PendingArrivalIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingArrivalIndex))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.HighestSender != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HighestSender))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Sequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Sequence))
+		i--
+		dAtA[i] = 0x10
+	}
+	if len(m.ByteLimits) > 0 {
+		var pksize2 int
+		for _, num := range m.ByteLimits {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num := range m.ByteLimits {
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0xa
 	}
 	return len(dAtA) - i, nil
 }
@@ -1058,6 +1267,16 @@ func (m *QuotaFlags) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CheckedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckedIndex))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.ByteLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ByteLimit))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Flags != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Flags))
@@ -1346,6 +1565,9 @@ func (m *UsageClaim) SizeVT() (n int) {
 	if m.Directory != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Directory))
 	}
+	if m.EarlierNameCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierNameCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1387,6 +1609,48 @@ func (m *UsageRequest) SizeVT() (n int) {
 	if m.IsFlush {
 		n += 2
 	}
+	if m.IsCheck {
+		n += 2
+	}
+	if m.ArrivalIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArrivalIndex))
+	}
+	if len(m.LimitedDirectories) > 0 {
+		l = 0
+		for _, e := range m.LimitedDirectories {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *UsageReply) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.ByteLimits) > 0 {
+		l = 0
+		for _, e := range m.ByteLimits {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.Sequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Sequence))
+	}
+	if m.HighestSender != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestSender))
+	}
+	if m.PendingArrivalIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingArrivalIndex))
+	}
+	if m.NextDirectory != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextDirectory))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1424,6 +1688,12 @@ func (m *QuotaFlags) SizeVT() (n int) {
 	}
 	if m.Flags != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Flags))
+	}
+	if m.ByteLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ByteLimit))
+	}
+	if m.CheckedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckedIndex))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2087,6 +2357,25 @@ func (m *UsageClaim) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierNameCount", wireType)
+			}
+			m.EarlierNameCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierNameCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2368,6 +2657,332 @@ func (m *UsageRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsFlush = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCheck = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalIndex", wireType)
+			}
+			m.ArrivalIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ArrivalIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.LimitedDirectories = append(m.LimitedDirectories, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.LimitedDirectories) == 0 {
+					m.LimitedDirectories = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.LimitedDirectories = append(m.LimitedDirectories, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitedDirectories", wireType)
+			}
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *UsageReply) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *UsageReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: UsageReply: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: UsageReply: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType == 0 {
+				var v uint64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= uint64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.ByteLimits = append(m.ByteLimits, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.ByteLimits) == 0 {
+					m.ByteLimits = make([]uint64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v uint64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= uint64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.ByteLimits = append(m.ByteLimits, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByteLimits", wireType)
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Sequence", wireType)
+			}
+			m.Sequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Sequence |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestSender", wireType)
+			}
+			m.HighestSender = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HighestSender |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingArrivalIndex", wireType)
+			}
+			m.PendingArrivalIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PendingArrivalIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextDirectory", wireType)
+			}
+			m.NextDirectory = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NextDirectory |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2596,6 +3211,44 @@ func (m *QuotaFlags) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Flags |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByteLimit", wireType)
+			}
+			m.ByteLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ByteLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedIndex", wireType)
+			}
+			m.CheckedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
