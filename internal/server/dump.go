@@ -19,7 +19,7 @@ func (s *server) sendExport(stream *rpc.Stream) {
 	if err == nil {
 		err = s.readCut(s.tasks.ctx, request.Part, func(snapshot *heldSnapshot) error {
 			defer snapshot.closeOnEviction(stream)()
-			for chunk := range snapshot.Export(&request) {
+			for chunk := range snapshot.Export(&request, func(int64) bool { return snapshot.eviction.Err() == nil }) {
 				if err := stream.WriteFrame(chunk); err != nil {
 					return err
 				}

@@ -203,18 +203,34 @@ func TestValuesOfRemovedFilesCountAsTrash(t *testing.T) {
 	})
 }
 
-func TestRemovalOfALargeTreePurgesOnlyItsOwnTrash(t *testing.T) {
+func TestPurgeKeepsUpWithTheRemovalOfALargeTree(t *testing.T) {
 	t.Parallel()
 	runWithSmallMemory(t, testcluster.Config{}, func(t *testing.T, f *memoryFixture) {
-		other, show := f.createFileSystem("other", 1, 1), f.createFileSystem("show", 1, 1)
-		paths, precious := f.createFiles(show, 0, 80), f.createFiles(other, 0, 1)[:1]
+		const clientCount, batchLength = 16, 2000
+		ctx, other, show := t.Context(), f.createFileSystem("other", 1, 1), f.createFileSystem("show", 1, 1)
+		precious := f.createFiles(other, 0, 1)[:1]
 		f.removeFiles(other, precious)
-		f.removeFiles(show, paths)
-		f.createFiles(other, 0, 1)
-		require.Equal(t, precious, f.listTrash(other, 1))
-		for _, info := range f.listServers() {
-			require.LessOrEqual(t, info.Memory.TrashBytes, info.Memory.TrashBudgetBytes)
+		// Short names take three times as much memory in the trash, which together exceeds the limit.
+		var names [clientCount][3][]string
+		for index := range clientCount * 3 {
+			batch, requests := &names[index%clientCount][index/clientCount], make([]client.CreateRequest, batchLength)
+			for offset := range requests {
+				requests[offset].Path = fmt.Sprint(100_000 + index*batchLength + offset)
+				*batch = append(*batch, requests[offset].Path)
+			}
+			require.NoError(t, show.CreateBatch(ctx, client.RootInode, requests)[batchLength-1].Err)
 		}
+		f.Network.SetDelay(100*time.Millisecond, 100*time.Millisecond)
+		var removers sync.WaitGroup
+		for _, batches := range names {
+			removers.Go(func() {
+				assert.NoError(t, errors.Join(show.UnlinkBatch(ctx, client.RootInode, slices.Concat(batches[:]...))...))
+			})
+		}
+		removers.Wait()
+		require.NoError(t, getError(other.Create(ctx, "frame", 0o644)))
+		f.requireTrashAtBudget()
+		require.Equal(t, precious, f.listTrash(other, 1))
 	})
 }
 

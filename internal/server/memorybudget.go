@@ -111,7 +111,12 @@ func (u *memoryUses) awaitsStaleTrash(demand multiraft.SnapshotDemand) bool {
 // so that a third stays for transient uses and for a repair.
 func (u *memoryUses) getTrashBudget(state pb.MemoryState) int64 {
 	room := u.getPercent(exhaustedMemoryPercent-heapAllowancePercent) - int64(resources.GetBufferReserve(uint64(u.limit))) - u.rows.Live - u.rows.Undo
-	guard := u.getPercent(trashGuardPercent) - u.getCommittedBytes() - u.staleTrash - u.reserved - u.getDemand().AddedBytes
+	guard := u.getPercent(trashGuardPercent) - u.getCommittedBytes() - u.staleTrash - u.reserved
+	if demand := u.getDemand(); demand.AddedBytes > 0 {
+		guard -= demand.AddedBytes
+	} else { // A server that returns holds the old trash of some replicas beside the new trash of others, for a moment.
+		guard += min(u.staleTrash, u.getPercent(exhaustedMemoryPercent-trashGuardPercent))
+	}
 	minBudget := u.getPercent(minTrashPercent)
 	if state == pb.MemoryState_MEMORY_STATE_EXHAUSTED && u.getCommittedBytes() >= u.getPercent(trashGuardPercent) {
 		minBudget = 0 // Removals must free memory.

@@ -160,6 +160,9 @@ const rowsPerAdmission = 64
 // Admission reports whether a fork may go on changing, given the result of its GetPrivateBytes.
 type Admission func(privateBytes int64) bool
 
+// AdmitAll is the Admission without a bound.
+func AdmitAll(int64) bool { return true }
+
 // admitChange calls admit for every rowsPerAdmission-th changeCount.
 func (t *Tables) admitChange(admit Admission, changeCount *int) bool {
 	*changeCount++

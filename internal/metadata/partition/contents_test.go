@@ -413,7 +413,7 @@ func TestDumpCarriesExtentsButNoRemovedFile(t *testing.T) {
 	for version, expected := range map[schema.Version]Disposition{schema.Version2: Malformed, schema.Version3: Done} {
 		loaded := &fixture{t: t, partition: New()}
 		loaded.apply(&pb.PartitionCommand{Assignment: &pb.PartitionAssignment{Version: 1, Start: inode.Root, AllocationLimit: 100, AwaitsLoad: true}})
-		for chunk := range snapshot.Export(nil) {
+		for chunk := range snapshot.Export(nil, nil) {
 			command := &pb.PartitionCommand{Load: chunk}
 			SetVersion(command, version)
 			require.Equal(t, expected, loaded.apply(command).Disposition)

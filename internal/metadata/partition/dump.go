@@ -10,12 +10,15 @@ import (
 )
 
 // Export iterates over the chunks of a dump of the snapshot, each valid until the next. They are equal on all replicas.
-func (s *Snapshot) Export(request *pb.ExportRequest) iter.Seq[*pb.DumpChunk] {
+// There are none if admit refuses the memory for reverting to the request's snapshot.
+func (s *Snapshot) Export(request *pb.ExportRequest, admit namespace.Admission) iter.Seq[*pb.DumpChunk] {
 	return func(yield func(*pb.DumpChunk) bool) {
 		var tables *namespace.Tables
 		summary := &pb.RangeSummary{NextInode: s.state.NextInode}
 		if id := request.GetSnapshotId(); id != 0 {
-			tables = ExtractSnapshot(s.Tables, id)
+			if tables = extractSnapshot(s.Tables, id, admit); tables == nil {
+				return
+			}
 			summary.LinkBalance = tables.GetLinkBalance()
 		} else {
 			tables = s.forkSettledTables(request.GetCommitted())

@@ -191,10 +191,18 @@ func applyCommittedIntent(fork *namespace.Tables, prepare *pb.Prepare) {
 // ExtractSnapshot returns tables that have only the snapshot with this id, and are empty unless the partition serves it. The
 // caller must free them.
 func ExtractSnapshot(tables *namespace.Snapshot, id uint64) *namespace.Tables {
+	return extractSnapshot(tables, id, namespace.AdmitAll)
+}
+
+// extractSnapshot returns nil if admit refuses.
+func extractSnapshot(tables *namespace.Snapshot, id uint64, admit namespace.Admission) *namespace.Tables {
 	fork := tables.Fork()
 	for _, snapshot := range fork.GetSnapshots() {
 		if snapshot.Id == id && namespace.IsServed(snapshot) {
-			revertToSnapshot(fork, snapshot, func(int64) bool { return true })
+			if !revertToSnapshot(fork, snapshot, admit) {
+				fork.Free()
+				return nil
+			}
 			fork.PruneSnapshot(snapshot)
 			return fork
 		}

@@ -38,7 +38,7 @@ func TestLateResolveKeepsDirectoryTimes(t *testing.T) {
 		snapshot, loaded := state.Snapshot(), New()
 		defer snapshot.Release()
 		defer loaded.Free()
-		for chunk := range snapshot.Export(&pb.ExportRequest{Committed: []*pb.Resolve{{Id: id, CommittedIntentIndex: prepared.IntentIndex}}}) {
+		for chunk := range snapshot.Export(&pb.ExportRequest{Committed: []*pb.Resolve{{Id: id, CommittedIntentIndex: prepared.IntentIndex}}}, nil) {
 			_, err := loaded.tables.PutRecords(chunk.Records, 1, 100)
 			require.NoError(t, err)
 		}

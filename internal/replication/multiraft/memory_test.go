@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // restartVoterWithoutMemory leaves the last node in need of a snapshot, and returns the leader's count.
@@ -78,4 +80,40 @@ func TestLowMemoryIsKnownToTheGroupsOfAStore(t *testing.T) {
 		c.nodes[1].host.Load().SetMemoryLow(false)
 		c.waitUntil("the flag is cleared", func() bool { return !c.nodes[0].group().IsMemoryLow() })
 	})
+}
+
+func TestInstallationKeepsItsMemoryAcrossMeasurements(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		const size = 1 << 20
+		c.createGroups(2, c.nodes...)
+		host, first, second := c.nodes[2].host.Load(), c.nodes[2].getGroup(1), c.nodes[2].getGroup(2)
+		header := &pb.RaftSnapshotHeader{Group: first.Status().Descriptor}
+		host.SetAvailableMemory(size*3/2, 0)
+		release, err := first.reserveSnapshotMemory(header, size)
+		require.NoError(t, err)
+		host.SetAvailableMemory(size*3/2, 0)
+		_, err = second.reserveSnapshotMemory(header, size)
+		require.Error(t, err)
+		reservedBytes, demands := host.GetSnapshotDemands()
+		require.EqualValues(t, size, reservedBytes)
+		require.Equal(t, []SnapshotDemand{{AddedBytes: size, IsVoter: true}}, demands)
+
+		release()
+		host.SetAvailableMemory(size*3/2, 0)
+		_, err = second.reserveSnapshotMemory(header, size)
+		require.NoError(t, err)
+		_, demands = host.GetSnapshotDemands()
+		require.Empty(t, demands)
+	})
+}
+
+func TestReplicaThatAwaitsASnapshotIsNotUpToDate(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		restartVoterWithoutMemory(c)
+		require.True(t, c.nodes[0].group().IsUpToDate())
+		require.True(t, c.nodes[1].group().IsUpToDate())
+		require.False(t, c.nodes[2].group().IsUpToDate())
+		c.nodes[2].host.Load().SetAvailableMemory(0, 1<<20)
+		c.waitUntil("the replica is up to date", c.nodes[2].group().IsUpToDate)
+	}, checkpointOften)
 }
