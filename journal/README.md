@@ -53,6 +53,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [Pacing the creation of partitions](creation-pacing.md)
 - [Placement and repair](placement-and-repair.md)
 - [Balancing by bytes](memory-balancing.md)
+- [Memory by use](memory-accounting.md)
 - [The busiest server with the whole load on one file system](root-hot-spot.md)
 
 ## Scale, overload and slow machines

@@ -30,8 +30,8 @@ on the mount that removed it. It does not, since the mount gives the directory a
 | Serving time in 256 steps of the retention | Chosen: one commit per 5.6 minutes by default. A row starts one step late, so it never leaves early. A change of leader loses at most one step. |
 
 Memory is the real bound: an hour of removals at the studio's rate is 540 million inodes. A limit per partition either refuses the undo of a
-full partition, or bounds nothing. So the only limit is the server's: from 75% it purges 1/64 of each trash per tick, and the flag travels in the Raft
-heartbeats, because a follower can be the full one.
+full partition, or bounds nothing. So the only limit is the server's. At first it purged 1/64 of each trash per tick from 75% of its resident size;
+a [budget](memory-accounting.md) has replaced that.
 
 ## Who may restore
 

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/manager/health"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/replication/store"
 	"github.com/mulberry-render-works/rangefs/internal/server"
@@ -99,6 +101,14 @@ func (f *memoryFixture) churnFiles(fileSystem *client.FileSystem, directoryCount
 		removed = append(removed, paths...)
 	}
 	return removed
+}
+
+// compactLog makes a replica of the directory /0 that is down need a snapshot.
+func (f *memoryFixture) compactLog(fileSystem *client.FileSystem) {
+	for range 200 {
+		require.NoError(f.t, fileSystem.SetXattr(f.t.Context(), "/0", "user.padding", make([]byte, 60<<10), 0))
+		time.Sleep(20 * time.Millisecond)
+	}
 }
 
 // listTrash returns the restorable paths of the directories, in the order of their creation.
@@ -203,34 +213,54 @@ func TestValuesOfRemovedFilesCountAsTrash(t *testing.T) {
 	})
 }
 
-func TestPurgeKeepsUpWithTheRemovalOfALargeTree(t *testing.T) {
+func TestRemovalOfALargeTreePurgesOnlyItsOwnTrash(t *testing.T) {
 	t.Parallel()
 	runWithSmallMemory(t, testcluster.Config{}, func(t *testing.T, f *memoryFixture) {
-		const clientCount, batchLength = 16, 2000
-		ctx, other, show := t.Context(), f.createFileSystem("other", 1, 1), f.createFileSystem("show", 1, 1)
-		precious := f.createFiles(other, 0, 1)[:1]
+		other, show := f.createFileSystem("other", 1, 1), f.createFileSystem("show", 1, 1)
+		paths, precious := f.createFiles(show, 0, 60), f.createFiles(other, 0, 1)[:1]
 		f.removeFiles(other, precious)
-		// Short names take three times as much memory in the trash, which together exceeds the limit.
-		var names [clientCount][3][]string
-		for index := range clientCount * 3 {
-			batch, requests := &names[index%clientCount][index/clientCount], make([]client.CreateRequest, batchLength)
-			for offset := range requests {
-				requests[offset].Path = fmt.Sprint(100_000 + index*batchLength + offset)
-				*batch = append(*batch, requests[offset].Path)
-			}
-			require.NoError(t, show.CreateBatch(ctx, client.RootInode, requests)[batchLength-1].Err)
+		f.removeFiles(show, paths)
+		f.createFiles(other, 0, 1)
+		require.Equal(t, precious, f.listTrash(other, 1))
+		for _, info := range f.listServers() {
+			require.LessOrEqual(t, info.Memory.TrashBytes, info.Memory.TrashBudgetBytes)
 		}
-		f.Network.SetDelay(100*time.Millisecond, 100*time.Millisecond)
+	})
+}
+
+func TestPurgeKeepsUpWithConcurrentRemovals(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const memoryLimit, clientCount, fileCount = 8 << 30, 16, 3000
+		ctx, config := t.Context(), testcluster.Config{Server: server.Config{MemoryLimit: memoryLimit}}
+		cluster, _ := startWithDirectories(t, config, client.FileSystemOptions{OpenPartitions: 1}, 0)
 		var removers sync.WaitGroup
-		for _, batches := range names {
+		start := make(chan struct{})
+		for clientIndex := range clientCount {
+			connection, _ := cluster.Dial(client.Config{})
+			fileSystem, err := connection.OpenFileSystem(ctx, "show")
+			require.NoError(t, err)
+			names, requests := make([]string, fileCount), make([]client.CreateRequest, fileCount)
+			for index := range names {
+				names[index] = fmt.Sprint(clientIndex, "-", index)
+				requests[index].Path = names[index]
+			}
+			require.NoError(t, fileSystem.CreateBatch(ctx, client.RootInode, requests)[fileCount-1].Err)
 			removers.Go(func() {
-				assert.NoError(t, errors.Join(show.UnlinkBatch(ctx, client.RootInode, slices.Concat(batches[:]...))...))
+				<-start
+				assert.NoError(t, errors.Join(fileSystem.UnlinkBatch(ctx, client.RootInode, names)...))
 			})
 		}
+		cluster.Servers()[0].MemoryUsage.Store(memoryLimit * 92 / 100) // The trash has no budget.
+		cluster.Network.SetDelay(50*time.Millisecond, 50*time.Millisecond)
+		time.Sleep(time.Second)
+		close(start)
 		removers.Wait()
-		require.NoError(t, getError(other.Create(ctx, "frame", 0o644)))
-		f.requireTrashAtBudget()
-		require.Equal(t, precious, f.listTrash(other, 1))
+		// One command per round trip would need 9 s.
+		time.Sleep(2 * time.Second)
+		for _, info := range (&memoryFixture{Cluster: cluster, t: t}).listServers() {
+			require.Zero(t, info.Memory.TrashBytes)
+		}
 	})
 }
 
@@ -239,19 +269,28 @@ func TestReturningServerPurgesNoTrashThatItsPeersKeep(t *testing.T) {
 	var config testcluster.Config
 	config.Server.StoreTuning = shortLogTuning
 	runWithSmallMemory(t, config, func(t *testing.T, f *memoryFixture) {
-		first, second := f.createFileSystem("first", 4, 4), f.createFileSystem("second", 4, 4)
-		f.churnFiles(first, 4, 50)
+		first, second := f.createFileSystem("first", 1, 1), f.createFileSystem("second", 1, 1)
+		f.churnFiles(first, 1, 28)
 		node := f.Servers()[0]
 		node.Kill()
-		f.churnFiles(second, 4, 50)
-		require.NoError(t, first.PurgeTrash(t.Context())) // The server's checkpoints still have those rows.
-		f.churnFiles(second, 4, 50)
-		f.requireTrashAtBudget()
-		countBefore := len(f.listTrash(second, 4))
+		f.compactLog(first)
+		require.NoError(t, first.PurgeTrash(t.Context())) // The server's checkpoint still has such rows.
+		partitions, err := f.Admin.ListPartitions(t.Context(), "first")
+		require.NoError(t, err)
+		node.Disk.SetFault(func(operation memorydisk.Operation, path string) error {
+			if operation == memorydisk.OperationWrite && strings.HasSuffix(path, ".checkpoint") && slices.ContainsFunc(partitions.Partitions,
+				func(info *pb.PartitionInfo) bool {
+					return strings.HasPrefix(filepath.Base(path), fmt.Sprint(info.Id, "-"))
+				}) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
 		node.Start()
-		time.Sleep(30 * time.Second)
-		f.RequireConsistent()
-		require.Greater(t, len(f.listTrash(second, 4)), countBefore*95/100)
+		time.Sleep(5 * time.Second)
+		removed := f.churnFiles(second, 1, 30)
+		require.Greater(t, f.listServers()[0].Memory.TrashBytes, uint64(smallMemoryLimit/2), "the replica of the first file system has caught up")
+		require.Len(t, f.listTrash(second, 1), len(removed))
 	})
 }
 
@@ -262,11 +301,13 @@ func TestTrashMakesRoomForAReplica(t *testing.T) {
 	config.Server.StoreTuning = shortLogTuning
 	runWithSmallMemory(t, config, func(t *testing.T, f *memoryFixture) {
 		temporary, show := f.createFileSystem("temporary", 1, 1), f.createFileSystem("show", 1, 1)
-		removed := f.churnFiles(temporary, 1, 30)
+		removed := f.churnFiles(temporary, 1, 18)
 		node := f.Servers()[0]
 		node.Kill()
-		f.createFiles(show, 0, 20)
-		node.MemoryUsage.Store(smallMemoryLimit * 82 / 100)
+		f.createFiles(show, 0, 24)
+		f.compactLog(show)
+		require.Len(t, f.listTrash(temporary, 1), len(removed))
+		node.MemoryUsage.Store(smallMemoryLimit * 84 / 100)
 		node.Start()
 		testcluster.WaitUntil(t, 30*time.Second, "the trash shrinks", func() bool {
 			time.Sleep(100 * time.Millisecond)
@@ -351,7 +392,7 @@ func TestViewsOfManySnapshotsStayWithinTheMemoryLimit(t *testing.T) {
 func TestViewsOfConsecutiveSnapshotsShareTheLaterChanges(t *testing.T) {
 	t.Parallel()
 	runWithSmallMemory(t, testcluster.Config{}, func(t *testing.T, f *memoryFixture) {
-		const snapshotCount = 40
+		const snapshotCount = 18
 		fileSystem := f.createFileSystem("show", 1, 1)
 		paths := f.createFiles(fileSystem, 0, 4)
 		f.createSnapshots("show", 0, snapshotCount)

@@ -187,7 +187,7 @@ func TestMemorySoak(t *testing.T) {
 				command.Stdout = io.Discard
 				assert.NoError(t, command.Run())
 			}},
-			{"fsck", func() { s.RequireSuccess("fsck", "busy") }},
+			{"fsck", func() { s.RequireSuccess("fsck", "busy", "--data-dir=") }},
 			{"rm -r", func() { s.RequireSuccess("rm", "-r", "show:/shot0") }},
 			{"reads of snapshots", s.readSnapshots},
 			{"trash restore", func() { s.RequireSuccess("trash", "restore", "show:/shot0") }},

@@ -99,8 +99,6 @@ type Host struct {
 	isDiskSlow                                                   atomic.Bool
 	isMemoryLow, isMemoryExhausted, isMemoryCritical, isStopping atomic.Bool
 	snapshotMemory                                               snapshotMemory
-	// lacksMemoryUntil is the time.Duration at which LacksSnapshotMemory ends.
-	lacksMemoryUntil atomic.Int64
 	// exhaustedPeers holds the store ids of the live peers that are out of memory, or is nil.
 	exhaustedPeers atomic.Pointer[[]uint64]
 	// These are the same for those that have called SetMemoryCritical and SetMemoryLow.

@@ -78,9 +78,10 @@ func (g *Group) observeLeaderLog(m *message) {
 	}
 }
 
-// LacksSnapshotMemory reports whether a voter has refused a snapshot for its size within the last memoryRefusalPeriod.
+// LacksSnapshotMemory reports whether a voter waits for the memory for a snapshot.
 func (h *Host) LacksSnapshotMemory() bool {
-	return h.clock.Now() < time.Duration(h.lacksMemoryUntil.Load())
+	_, demands := h.GetSnapshotDemands()
+	return slices.ContainsFunc(demands, func(demand SnapshotDemand) bool { return demand.IsVoter })
 }
 
 // SetMemoryExhausted sets a flag that the heartbeats carry to the peers. See Group.IsMemoryExhausted.
@@ -159,12 +160,7 @@ func (g *Group) admitSnapshotLocked(header *pb.RaftSnapshotHeader, size int64) (
 	// The snapshot replaces the current state, whose size is about that of its checkpoint.
 	addedBytes = max(size-g.replica.GetCheckpointSize(), 0)
 	isVoter := !findMemberByStore(header.Group, g.host.storeID).IsLearner
-	if isVoter {
-		if addedBytes == 0 || addedBytes-m.voterBytes <= available {
-			return addedBytes, nil
-		}
-		g.host.lacksMemoryUntil.Store(int64(now + memoryRefusalPeriod))
-	} else if addedBytes <= available {
+	if addedBytes <= available || isVoter && (addedBytes == 0 || addedBytes-m.voterBytes <= available) {
 		return addedBytes, nil
 	}
 	if m.refusals == nil {

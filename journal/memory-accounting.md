@@ -1,0 +1,63 @@
+# Memory by use
+
+## Problem
+
+Every reaction to memory followed one number, the resident size: a purge of 1/64 of each trash per tick from 75%, and of all of it from 90%. The trash is on by default, so any
+long churn left each server at 75%. An independent tester showed that from there a dump, a restart, a repair, an `rm -r` or reads of snapshots emptied the trash of every file system, and gave `ENOSPC`.
+The purge followed a number that it did not control: a cut keeps the purged pages, and views of snapshots had no bound at all.
+
+## Measuring
+
+| Option | Result |
+|---|---|
+| Counters of bytes in `writeRow` | Not built: work for each row, and nominal sizes are about 15% below the pages. |
+| The page counts that the trees already have, summed per entry | Not built: 27 trees are 20 cache lines. |
+| The same, summed by the tick for the replicas that have changed | Chosen. Applying an entry costs one atomic load, and a command nothing. |
+| An owner in each page, for the pages that only copies keep | Not built. The allocator's total less the replicas' trees gives their sum exactly, for cuts, checkpoints, exports and installations alike. |
+
+The values and extents of a removed inode stay in their tables. Counting them would add a search to each unlink, and a scan to each load. A share by the count of inodes fails
+when a few removed files have large values: they count as live, and are never purged. So a replica samples 128 keys of each such table, weighted by bytes, every 5 s or after a change by 1/64.
+
+## The budget of the trash
+
+A fixed mark for all rows, such as 60%, leaves no trash at the 60% of live data that the sizing allows. So the trash gets two thirds of what the other rows leave of 80% less the buffers' reserve. The third
+is room for a repair and for cuts. The 10% up to the end of growth is a constant for the Go heap: a measured heap grows by tens of MiB while a replica catches up, which would purge.
+The resident size remains as a guard. Above 85% without transient uses, the trash shrinks by the excess alone.
+
+## Who purges what
+
+A follower can be the full server, and a flag in the heartbeat says neither how much nor whose. A level of bytes per partition would fit there, but favours a file system with many partitions, and
+cuts old and new partitions to the same size. Since a follower has the same rows, each server selects the rows itself and sends their last sequence to the leader. That request is idempotent, so
+a delay or three servers that ask at once purge nothing more. The flag remains below cluster version 4.
+
+The selection first took steps of 1/64 of the excess from the replica with the oldest first row. A step then crossed a gap in time, and took recent removals with old ones; the test showed 7 to 11 rows missing from
+batches far newer than the cutoff. Steps are now ordered by their last row.
+
+A replica that has not reached its leader's log may hold trash that the others have purged. Its trash counts for the guard, but not for the budget, and snapshots that add bytes wait 10 s for it to shrink.
+With that trash fully in the guard, a restart still cost 7 to 17% of the trash in two runs, so up to 5% of the limit is exempt.
+
+One command purges 1,024 rows, and an `rm -r` outran that. A larger command would change the log's semantics, and block a partition for over 100 ms even when nothing presses. A commit now has up to 4 commands for the backlog, and
+one for each 341 rows that have entered since the last.
+
+## Views of snapshots
+
+| Option | Result |
+|---|---|
+| Read through the undo rows, without a fork | Not built: up to 256 searches for each row, merged cursors for listings, values and extents, and an overlay for intents. |
+| Reserve an estimate before the build | Not built: the bound is the size of the tables, which would refuse a small view of a large partition for ever. |
+| One builder, which reserves the pages that it has copied every 64 rows, and evicts | Within the limit: 348 MiB of 512 instead of over 3 GiB. But each of 64 views of 600,000 removed files was built in full, and only 36 reads succeeded within 30 s. |
+| The same, with each 16th snapshot as a base from which earlier ones are forked | Chosen: 64 of 64 in 5 s, with no visible growth. A base is built only when a second snapshot of the replica is read. |
+
+The times are from a busy machine.
+
+## Cost
+
+- On a server with little live data the trash is smaller: 135 MiB of nominal size under a limit of 384 MiB, where it had 141 to 152. With the live data of the sizing, it is about equal by calculation.
+- Views are built one at a time, so the first read of a small partition can wait for that of a large one.
+- At 95%, changes of files that a snapshot shares fail.
+
+## Not solved
+
+- Names and inodes still leave separately, since they are in different partitions.
+- Catching up by the log reserves nothing. The log that a leader retains bounds it.
+- The report of a shortened trash is in a server's memory. After its restart it returns with the next purge.
