@@ -30,11 +30,16 @@ type inspection struct {
 	published claim
 	record    ownerRecord
 	current   fingerprint
+	// isOtherDirectory is set if the claim was made in a directory with another inode number.
+	isOtherDirectory bool
 	// isOverridden is set if the adoption token has overridden a conflict.
 	isOverridden bool
 }
 
-func (i *inspection) isCopy() bool { return i.current.isCopyOf(i.record.Fingerprint) }
+// isCopy also covers a copy by hard links, which changes only the time of the fingerprint.
+func (i *inspection) isCopy() bool {
+	return i.current.isCopyOf(i.record.Fingerprint) || i.isOtherDirectory && i.current.ChangeTime != i.record.Fingerprint.ChangeTime
+}
 
 // inspectStore fails with ErrRefused if the file system must not use the directory.
 func (s *Store) inspectStore(ctx context.Context) (i inspection, err error) {
@@ -48,6 +53,7 @@ func (s *Store) inspectStore(ctx context.Context) (i inspection, err error) {
 	if i.current, err = s.directory.readFingerprint(ctx, s.id.name); err != nil {
 		return i, err
 	}
+	i.isOtherDirectory = i.published.DirectoryInode != 0 && i.published.DirectoryInode != s.directoryInode
 	conflict, err := s.findConflict(ctx, &i)
 	if i.isOverridden = conflict != ""; err != nil || conflict == "" {
 		return i, err

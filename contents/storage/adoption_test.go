@@ -6,6 +6,7 @@ import (
 	"io"
 	"iter"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"sync/atomic"
 	"syscall"
@@ -33,6 +34,31 @@ func TestLiveStoreThatLooksLikeACopyNeedsAToken(t *testing.T) {
 		}
 		f.requireRefusal(loaded, alias, "still exists")
 		require.NoError(t, store.VerifyOwner(t.Context()))
+	})
+}
+
+func TestHardLinkedCopyCountsAsACopy(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		linkDirectory := func() storage.Config {
+			target := t.TempDir()
+			require.NoError(t, exec.CommandContext(t.Context(), "cp", "-al", f.directory+"/.", target).Run())
+			return storage.Config{DataDirectory: target}
+		}
+		store, closeStore := f.open(f.original, f.getConfig())
+		getChangeTime := func() syscall.Timespec {
+			info, err := os.Stat(filepath.Join(store.Directory(), "mounts.lock"))
+			require.NoError(t, err)
+			return info.Sys().(*syscall.Stat_t).Ctim
+		}
+		var linked storage.Config
+		for createTime := getChangeTime(); getChangeTime() == createTime; { // The kernel's clock may tick only every few milliseconds.
+			linked = linkDirectory()
+		}
+		f.requireRefusal(f.original, linked, "before every mount had ended")
+		f.openAndClose(f.original, f.getConfig())
+		closeStore()
+		f.open(f.original, linkDirectory())
+		f.requireRefusal(f.original, f.getConfig(), "stale copy")
 	})
 }
 

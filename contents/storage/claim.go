@@ -41,6 +41,8 @@ type claim struct {
 	IsMounted bool   `json:"is_mounted"`
 	// DataDirectory is the URL, or the path on the machine that made the claim.
 	DataDirectory string `json:"data_directory,omitempty"`
+	// DirectoryInode is the inode number of the store's directory, or zero. A copy by hard links keeps those of all files.
+	DirectoryInode uint64 `json:"directory_inode,omitempty"`
 	// AdoptionGeneration is only in a claim by a mount of an earlier release.
 	AdoptionGeneration uint64 `json:"adoption_generation,omitempty"`
 }
@@ -90,6 +92,7 @@ func FetchLocation(ctx context.Context, cluster *client.Client, fileSystem *clie
 // publishClaim follows previous. It fails with an error that isFull if the storage or the root's partition is full.
 func (s *Store) publishClaim(ctx context.Context, previous claim, ownerSequence uint64, isMounted bool) error {
 	next := claim{Owner: s.identity, OwnerSequence: ownerSequence, Generation: previous.Generation + 1, IsMounted: isMounted, DataDirectory: s.config.DataDirectory}
+	next.DirectoryInode = s.directoryInode
 	next.Marker = fmt.Sprintf("%s%016x-%s", markerPrefix, next.Generation, rand.Text())
 	encoded, err := json.Marshal(next)
 	if err == nil {

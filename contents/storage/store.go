@@ -60,6 +60,8 @@ type Store struct {
 	unwrapped closableStore
 	// mountLock is locked in shared mode by each writable store. It is nil in a bucket.
 	mountLock *os.File
+	// directoryInode is zero in a bucket.
+	directoryInode uint64
 	// writerKey is empty unless the store is writable and in a bucket.
 	writerKey string
 	// verificationTime is the start of the last check of the owner that has succeeded.
@@ -129,6 +131,13 @@ func (s *Store) openObjects(ctx context.Context, isUpgrade bool) (err error) {
 	}
 	if isUpgrade && !s.id.isUpgraded && s.IsBucket() {
 		return fmt.Errorf("the upgrade needs the directory that the mounts of the earlier release have used, not %s", s.config.DataDirectory)
+	}
+	if !s.IsBucket() {
+		info, err := os.Stat(s.Directory())
+		if err != nil {
+			return err
+		}
+		s.directoryInode = info.Sys().(*syscall.Stat_t).Ino
 	}
 	if s.unwrapped, err = s.directory.openStore(s.id.name); err != nil {
 		return err
