@@ -121,7 +121,7 @@ func (o *globalOptions) listHolds(ctx context.Context) []holdDocument {
 		group.Go(func() error {
 			fileSystem, err := connection.OpenFileSystem(ctx, name)
 			if err == nil {
-				holds[index], err = gc.ListHolds(ctx, fileSystem)
+				holds[index], err = gc.Holds{Cluster: connection, FileSystem: fileSystem}.List(ctx)
 			}
 			return err
 		})

@@ -8,7 +8,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -71,7 +70,14 @@ With --hold, no object is deleted until 'rangefs gc FS --release NAME', however 
 			if hold == "" {
 				return writeOutput(options, path, write)
 			}
-			return runWithHold(ctx, connection, fileSystem, hold, &transferOptions, func() error { return writeOutput(options, path, write) })
+			return runWithHold(ctx, connection, fileSystem, hold, &transferOptions, func(confirmHold func() error) error {
+				return writeOutput(options, path, func(output io.Writer) error {
+					if err := write(output); err != nil {
+						return err
+					}
+					return confirmHold()
+				})
+			})
 		})
 		result := finish(summary)
 		switch {
@@ -97,8 +103,8 @@ func writeOutput(options *globalOptions, path string, write func(io.Writer) erro
 	return replaceFile(path, write)
 }
 
-// runWithHold makes write add the hold called name. If write fails, it releases that hold, unless an earlier dump has it.
-func runWithHold(ctx context.Context, connection *client.Client, fileSystem *client.FileSystem, name string, transferOptions *dump.Options, write func() error) error {
+// runWithHold makes write add a hold of its own, which confirmHold replaces by the one called name. A failure releases only the former.
+func runWithHold(ctx context.Context, connection *client.Client, fileSystem *client.FileSystem, name string, transferOptions *dump.Options, write func(confirmHold func() error) error) error {
 	location, err := storage.FetchLocation(ctx, connection, fileSystem)
 	if err != nil {
 		return err
@@ -106,22 +112,22 @@ func runWithHold(ctx context.Context, connection *client.Client, fileSystem *cli
 	if location.StoreID != "" && !location.IsUpgraded {
 		return fmt.Errorf("a hold cannot protect file system %q: %w", fileSystem.Name(), storage.ErrNotUpgraded)
 	}
-	earlierHolds, err := gc.ListHolds(ctx, fileSystem)
-	if errors.Is(err, unix.ENOTSUP) {
+	holds, partialName := gc.Holds{Cluster: connection, FileSystem: fileSystem}, gc.NewPartialName(name)
+	if _, err := holds.List(ctx); errors.Is(err, unix.ENOTSUP) {
 		return fmt.Errorf("a hold needs cluster version 3; finish the upgrade of all managers and servers: %w", err)
 	} else if err != nil {
 		return err
 	}
 	isAdded := false
 	transferOptions.AddHold = func(ctx context.Context) ([]client.Partition, error) {
-		isAdded = !slices.Contains(earlierHolds, name)
-		return gc.AddHold(ctx, fileSystem, name)
+		isAdded = true
+		return holds.Add(ctx, partialName)
 	}
-	if err = write(); err != nil && isAdded {
+	if err = write(func() error { return holds.Confirm(ctx, partialName, name) }); err != nil && isAdded {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), detailTimeout)
 		defer cancel()
-		if releaseError := gc.ReleaseHold(ctx, fileSystem, name); releaseError != nil && !errors.Is(releaseError, gc.ErrNoHold) {
-			return fmt.Errorf("%w; hold %q may remain", err, name)
+		if releaseError := holds.ReleasePartial(ctx, partialName); releaseError != nil && !errors.Is(releaseError, gc.ErrNoHold) {
+			return fmt.Errorf("%w; hold %q may remain", err, partialName)
 		}
 	}
 	return err

@@ -68,7 +68,7 @@ a hold then lack contents, and programs that still read a deleted file get an er
 			if !command.Flags().Changed("release") {
 				return collectGarbage(ctx, options, cluster, connection, fileSystem, flags)
 			}
-			if err := gc.ReleaseHold(ctx, fileSystem, flags.releasedHold); err != nil {
+			if err := (gc.Holds{Cluster: connection, FileSystem: fileSystem}).Release(ctx, flags.releasedHold); err != nil {
 				return err
 			}
 			return options.printResult(holdDocument{name, flags.releasedHold}, "Released hold %s of %s.", flags.releasedHold, name)

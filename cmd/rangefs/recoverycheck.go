@@ -71,7 +71,7 @@ func repairDerivedState(ctx context.Context, connection *client.Client, fileSyst
 	if _, err := fileSystem.GetUsageAt(ctx, client.RootInode); errors.Is(err, syscall.EOPNOTSUPP) {
 		return nil
 	}
-	return errors.Join(fileSystem.RecountUsage(ctx), fileSystem.DeleteLostSnapshots(ctx), gc.RestoreHolds(ctx, fileSystem))
+	return errors.Join(fileSystem.RecountUsage(ctx), fileSystem.DeleteLostSnapshots(ctx), gc.Holds{Cluster: connection, FileSystem: fileSystem}.Restore(ctx))
 }
 
 // repairUntilStable returns a report without surplus names, or with only those of directories that neither a repair nor a

@@ -91,6 +91,9 @@ func (m *manager) setFileSystem(ctx context.Context, peer *rpc.Peer, request *pb
 	if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_SetFileSystem{SetFileSystem: request}}); err != nil {
 		return nil, err
 	}
+	if len(request.ReleaseHold) > 0 && len(request.AddHold) == 0 && request.Settings == nil { // A rebuild that undoes a release loses nothing.
+		return m.getFileSystem(ctx, peer, request)
+	}
 	if err := m.waitForCatalog(ctx, request.RequestId, audienceQuorum); err != nil {
 		return nil, err
 	}

@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
@@ -170,4 +172,26 @@ func TestLostStoreIDFailsChecksUntilItIsRestored(t *testing.T) {
 	c.RequireFailure(1, "Restored the id", "fsck", "show", "--link-orphans", "--data-dir", dataDirectory)
 	c.RequireSuccess("fsck", "show", "--data-dir", dataDirectory)
 	c.RequireSuccess("dump", "show", os.DevNull)
+}
+
+func TestFailedDumpKeepsTheHoldOfALaterOne(t *testing.T) {
+	t.Parallel()
+	c := harness.StartCluster(t, localcluster.Config{})
+	c.RequireSuccess("fs", "create", "show")
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer writer.Close()
+	size, err := unix.FcntlInt(writer.Fd(), unix.F_GETPIPE_SZ, 0)
+	require.NoError(t, err)
+	_, err = writer.Write(make([]byte, size))
+	require.NoError(t, err)
+	stalled := c.NewCommand("dump", "show", "-", "--hold", "nightly")
+	stalled.Stdout = writer
+	require.NoError(t, stalled.Start())
+	harness.WaitUntil(t, "the first dump has its hold", func() bool { return strings.Contains(c.Run("status").Stdout, "nightly") })
+	c.RequireSuccess("dump", "show", os.DevNull, "--hold", "nightly")
+	require.NoError(t, stalled.Process.Signal(os.Interrupt))
+	require.Error(t, stalled.Wait())
+	require.NoError(t, reader.Close())
+	c.RequireSuccess("gc", "show", "--release", "nightly")
 }

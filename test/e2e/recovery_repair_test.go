@@ -3,6 +3,8 @@ package e2e
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -120,6 +122,37 @@ func TestOneSidedOperationsAreRepairable(t *testing.T) {
 		// The discarded replicas are stray until their servers have deleted them.
 		harness.WaitUntil(t, "fsck finds no problem", func() bool { return c.Run("fsck", "s").ExitCode == 0 })
 	})
+}
+
+func TestUsageIncludesLinkedOrphans(t *testing.T) {
+	t.Parallel()
+	f := startRecoveryFixture(t)
+	f.RequireSuccess("touch", "s:/file")
+	f.loseMutations(func() {
+		f.makeDirectoryInPartition("s:/lost/directory", true)
+		f.RequireSuccess("mv", "s:/file", "s:/lost/directory")
+		f.RequireSuccess("du", "s:/") // Waits until every intent is resolved.
+	})
+	f.RequireFailure(1, "problems", "fsck", "s", "--link-orphans")
+	harness.WaitUntil(t, "the usage has every inode that a walk finds", func() bool {
+		type usage struct {
+			InodeCount uint64 `json:"inode_count"`
+		}
+		return harness.RunJSON[[]usage](f.CLI, "du", "-s", "--cached", "s:/")[0] == harness.RunJSON[[]usage](f.CLI, "du", "-s", "s:/")[0]
+	})
+}
+
+func TestUncheckedRecoveryFailsTheCheck(t *testing.T) {
+	t.Parallel()
+	f, source, dataDirectory := startRecoveryFixture(t), t.TempDir(), t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(source, "frame"), []byte("pixels"), 0o644))
+	f.RequireSuccess("sync", source, "s:/shot", "--data-dir", dataDirectory)
+	f.loseMutations(func() {})
+	f.RequireFailure(1, "unchecked recovery", "fsck", "s")
+	objects, err := filepath.Glob(dataDirectory + "/*/objects/*/*/*-*")
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(objects[0]))
+	require.Contains(t, f.RequireFailure(1, "problems", "fsck", "s", "--link-orphans").Stdout, `"/shot/frame"`)
 }
 
 func TestDuplicateNamesAreRepairable(t *testing.T) {

@@ -77,6 +77,9 @@ func (s *State) setFileSystem(request *pb.FileSystemRequest) error {
 	old := fileSystem.Record.Settings
 	settings := MergeSettings(old, request.Settings)
 	settings.RootUid, settings.RootGid = old.RootUid, old.RootGid
+	if settings.Holds, err = s.changeHolds(old.Holds, request); err != nil {
+		return err
+	}
 	if request.ResetOpenPartitions {
 		settings.OpenPartitions = 0
 	}

@@ -59,6 +59,9 @@ func Write(ctx context.Context, cluster cut.Cluster, name string, output io.Writ
 	}
 	defer taken.Close()
 	dumpTime := cluster.Clock.WallTime().Add(-time.Since(taken.StartTime))
+	if info.Settings != nil {
+		info.Settings.Holds = nil
+	}
 	header := &pb.DumpHeader{FileSystemName: name, Settings: info.Settings, Time: dumpTime.UnixNano(), ClusterId: info.ClusterId, FileSystemId: info.Id}
 	if header.RangeLimits, err = listRangeLimits(ctx, cluster, name, taken.Parts, options); err != nil {
 		return Summary{}, err

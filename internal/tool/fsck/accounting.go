@@ -21,20 +21,13 @@ type accountingChecker struct {
 	// snapshots are those of the root's partition.
 	snapshots            []*pb.StoredSnapshot
 	hasUncheckedRecovery bool
-	keptExtents          []keptExtent
-}
-
-// keptExtent belongs to the trash, to an unlinked file or to a snapshot.
-type keptExtent struct {
-	number uint64
-	inode.Extent
 }
 
 func newAccountingChecker(findings *findings) *accountingChecker {
 	return &accountingChecker{findings: findings, usage: namespace.NewUsageLedger(), linkBalances: map[uint64]uint64{}}
 }
 
-func (c *accountingChecker) checkPartition(entry *pb.RouteEntry, content *cut.Content) {
+func (c *accountingChecker) checkPartition(entry *pb.RouteEntry, content *cut.Content, listed *references) {
 	if content.Assignment == nil {
 		return
 	}
@@ -43,7 +36,7 @@ func (c *accountingChecker) checkPartition(entry *pb.RouteEntry, content *cut.Co
 	}
 	for _, snapshot := range content.Tables.GetSnapshots() {
 		if namespace.IsServed(snapshot) {
-			c.checkSnapshotShare(content.Tables, snapshot)
+			c.checkSnapshotShare(content.Tables, snapshot, listed)
 		}
 	}
 	c.mutex.Lock()
@@ -53,12 +46,9 @@ func (c *accountingChecker) checkPartition(entry *pb.RouteEntry, content *cut.Co
 	if entry.Start == inode.Root {
 		c.snapshots = content.Tables.GetSnapshots()
 	}
-	for number, extent := range content.Tables.ListKeptExtents() {
-		c.keptExtents = append(c.keptExtents, keptExtent{number, extent})
-	}
 }
 
-func (c *accountingChecker) checkSnapshotShare(live *namespace.Tables, snapshot *pb.StoredSnapshot) {
+func (c *accountingChecker) checkSnapshotShare(live *namespace.Tables, snapshot *pb.StoredSnapshot, listed *references) {
 	copied := live.Snapshot()
 	defer copied.Release()
 	tables := partition.ExtractSnapshot(copied, snapshot.Id)
@@ -68,6 +58,7 @@ func (c *accountingChecker) checkSnapshotShare(live *namespace.Tables, snapshot 
 		err := attributes.Decode(encoded)
 		if err == nil && attributes.HasLayout {
 			err = tables.VerifyExtents(number)
+			listed.addContentFile(live, tables, number)
 		}
 		if err != nil {
 			c.findings.addProblem(KindSnapshot, "snapshot %q: inode %d: %v", snapshot.Name, number, err)
@@ -81,7 +72,6 @@ func (c *accountingChecker) checkSnapshotShare(live *namespace.Tables, snapshot 
 
 // finish checks what spans partitions. The repair of a recovery comes first, and counts the usage again.
 func (c *accountingChecker) finish() {
-	c.findings.update(func(report *Report) { report.keptExtents[c.findings.fileSystem] = c.keptExtents })
 	if c.hasUncheckedRecovery {
 		return
 	}

@@ -1,12 +1,15 @@
 package fsck
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
+	"sync"
 	"syscall"
 
 	"golang.org/x/sync/errgroup"
@@ -14,6 +17,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents/object"
 	"github.com/mulberry-render-works/rangefs/contents/storage"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/tool/treewalk"
 )
 
@@ -23,27 +27,33 @@ const KindContents Kind = "contents"
 // readBufferSize is how much of an object one read verifies.
 const readBufferSize = 1 << 20
 
-// One task reads keptBatchLength extents that no name reaches, and keptParallelism tasks run at a time.
-const keptBatchLength, keptParallelism = 256, 32
+var readBuffers = sync.Pool{New: func() any { return new([readBufferSize]byte) }}
+
+// readParallelism bounds the concurrent tasks that read objects or layouts.
+const readParallelism = 32
 
 // contentsChecker reads the files of one file system.
 type contentsChecker struct {
 	fileSystem *client.FileSystem
 	// store is nil if the file system has none, or if this process cannot open it.
-	store *storage.Store
+	store    *storage.Store
+	findings *findings
+	// damages has, by inode, the problems whose paths have yet to be found. The mutex of the report guards it.
+	damages map[uint64]string
 }
 
-// CheckContents adds to report, which is that of Check, the files of fileSystem that mounts cannot read. It verifies the
+// CheckContents adds to report, which is that of Check, the files of its cut that mounts cannot read. It verifies the
 // checksum of every referenced block. fileSystem must have the credentials of root. The default of dataDirectory is that of
 // the mounts; if this process cannot read it, the file system is added to Report.UncheckedContents.
 func CheckContents(ctx context.Context, connection *client.Client, fileSystem *client.FileSystem, dataDirectory string, report *Report) error {
 	name := fileSystem.Name()
-	findings, checker := &findings{fileSystem: name, report: report}, contentsChecker{fileSystem: fileSystem}
+	findings, listed := &findings{fileSystem: name, report: report}, report.references[name]
+	checker := contentsChecker{fileSystem: fileSystem, findings: findings, damages: map[uint64]string{}}
 	location, err := storage.FetchLocation(ctx, connection, fileSystem)
 	if err != nil {
 		return err
 	}
-	hasObjects := slices.Contains(report.FileSystemsWithObjects, name)
+	hasObjects := listed.hasObjects()
 	if location.StoreID == "" && hasObjects {
 		findings.addProblem(KindContents, "%v", NewLostStoreError(name))
 	} else if location.StoreID != "" {
@@ -63,71 +73,80 @@ func CheckContents(ctx context.Context, connection *client.Client, fileSystem *c
 			report.Warnings = append(report.Warnings, fmt.Sprintf("the contents of file system %q were not checked: %v", name, err))
 		}
 	}
-	if err := checker.checkKeptExtents(ctx, report.keptExtents[name], findings); err != nil || !report.hasLayouts[name] {
-		return err
+	return errors.Join(checker.checkReferences(ctx, listed), checker.reportDamages(ctx))
+}
+
+func (c contentsChecker) checkReferences(ctx context.Context, listed *references) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(readParallelism)
+	reportKept := func(number uint64, damage string) {
+		c.findings.addProblem(KindContents, "inode %d, in the trash or in a snapshot: %s", number, damage)
 	}
-	var failure error
-	recordFailure := func(err error) {
-		if err != nil && !errors.Is(err, syscall.ESTALE) && !errors.Is(err, syscall.ENOENT) { // Clients delete files meanwhile.
-			findings.update(func(*Report) { failure = cmp.Or(failure, err) })
+	if c.store != nil {
+		for _, batch := range listed.linked.batches {
+			group.Go(func() error { return c.checkBatch(ctx, batch, c.addDamage) })
+		}
+		for _, batch := range listed.kept.batches {
+			group.Go(func() error { return c.checkBatch(ctx, batch, reportKept) })
 		}
 	}
-	tree := treewalk.Tree{FileSystem: fileSystem, Inode: client.RootInode, Path: "/", OnError: recordFailure}
-	err = treewalk.Walk(ctx, tree, treewalk.Options{}, func(directory *treewalk.Directory, entries []client.DirEntry) error {
-		var buffer []byte
+	for _, number := range listed.foreignInodes {
+		if ctx.Err() != nil {
+			break
+		}
+		group.Go(func() error {
+			damage, err := c.describeForeignFile(ctx, number)
+			if damage != "" {
+				c.addDamage(number, damage)
+			} else if errors.Is(err, syscall.ESTALE) { // Clients delete files meanwhile.
+				return nil
+			}
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// addDamage keeps only as many problems for reportDamages as a report lists.
+func (c contentsChecker) addDamage(number uint64, damage string) {
+	c.findings.update(func(report *Report) {
+		if len(c.damages) < maxListedProblems {
+			c.damages[number] = damage
+		} else {
+			report.ProblemCount++
+		}
+	})
+}
+
+// reportDamages names each damaged file by a path, or by its number if a walk finds none.
+func (c contentsChecker) reportDamages(ctx context.Context) error {
+	if len(c.damages) == 0 {
+		return nil
+	}
+	var paths sync.Map
+	tree := treewalk.Tree{FileSystem: c.fileSystem, Inode: client.RootInode, Path: "/", OnError: func(error) {}}
+	err := treewalk.Walk(ctx, tree, treewalk.Options{}, func(directory *treewalk.Directory, entries []client.DirEntry) error {
 		for _, entry := range entries {
-			if !entry.Attributes.HasLayout || entry.Attributes.Size == 0 {
-				continue
-			}
-			if buffer == nil {
-				buffer = make([]byte, readBufferSize)
-			}
-			damage, err := checker.findDamage(ctx, entry.Inode, buffer)
-			if recordFailure(err); errors.Is(err, client.ErrUnavailable) {
-				return err
-			} else if damage != "" && err == nil {
-				findings.addProblem(KindContents, "%q: %s", "/"+treewalk.JoinPath(directory.GetPath(), entry.Name()), damage)
+			if damage := c.damages[entry.Inode]; damage != "" {
+				path := "/" + treewalk.JoinPath(directory.GetPath(), entry.Name())
+				paths.Store(entry.Inode, path)
+				c.findings.addProblem(KindContents, "%q: %s", path, damage)
 			}
 		}
 		return nil
 	})
-	return cmp.Or(err, failure)
+	for _, number := range slices.Sorted(maps.Keys(c.damages)) {
+		if _, isNamed := paths.Load(number); !isNamed {
+			c.findings.addProblem(KindContents, "inode %d, which has moved or was removed during the check: %s", number, c.damages[number])
+		}
+	}
+	return err
 }
 
 // NewLostStoreError describes a file system whose files have objects, and whose root names no store.
 func NewLostStoreError(name string) error {
 	return fmt.Errorf("file system %q has files with contents but has lost the id of their store, as after a recovery of the root's partition; "+
 		"run 'rangefs fsck %[1]s --link-orphans --data-dir DIRECTORY' with the data directory of its mounts", name)
-}
-
-// findDamage returns why a file cannot be read, or an empty string.
-func (c contentsChecker) findDamage(ctx context.Context, number uint64, buffer []byte) (string, error) {
-	for offset, hasMore := uint64(0), true; hasMore; {
-		page, err := c.fileSystem.ReadExtents(ctx, number, offset, 0)
-		if err != nil {
-			return "", err
-		}
-		if page.Info.Contents.Format == client.FormatForeign {
-			return c.describeForeignFile(ctx, number)
-		}
-		if c.store == nil {
-			return "", nil
-		}
-		for _, extent := range page.Extents {
-			damage, damageOffset, err := c.findExtentDamage(ctx, number, extent, buffer)
-			if damage != "" { // A writer may have replaced the extent, and a collector deleted its object.
-				current, err := c.fileSystem.ReadExtents(ctx, number, damageOffset, damageOffset+1)
-				if err != nil || len(current.Extents) > 0 && current.Extents[0].ObjectID == extent.ObjectID {
-					return damage, err
-				}
-			} else if err != nil {
-				return "", err
-			}
-			offset = extent.End()
-		}
-		hasMore = page.HasMore
-	}
-	return "", nil
 }
 
 func (c contentsChecker) describeForeignFile(ctx context.Context, number uint64) (string, error) {
@@ -139,45 +158,40 @@ func (c contentsChecker) describeForeignFile(ctx context.Context, number uint64)
 		return "it had a size and no contents at the upgrade; if it is sparse, run 'rangefs fs upgrade-contents' with --assume-sparse-files", nil
 	case !storage.DecodeImportTime(layout).IsZero():
 		return "it was imported, and its contents have not been copied", nil
-	case c.store != nil:
+	case c.store != nil && len(layout) > 0 && !bytes.HasPrefix(layout, []byte(inode.ExtentsLayout)): // A writer may have replaced it.
 		return "it has the layout of another data layer", nil
 	}
 	return "", nil
 }
 
-// checkKeptExtents reads the extents of the trash and of snapshots.
-func (c contentsChecker) checkKeptExtents(ctx context.Context, extents []keptExtent, findings *findings) error {
-	if c.store == nil {
-		return nil
-	}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(keptParallelism)
-	for batch := range slices.Chunk(extents, keptBatchLength) {
-		group.Go(func() error {
-			buffer := make([]byte, readBufferSize)
-			for _, kept := range batch {
-				damage, _, err := c.findExtentDamage(ctx, kept.number, kept.Extent, buffer)
-				if damage != "" {
-					// A collector may have deleted the object since the cut, unless there is a hold or an unchecked recovery.
-					var checked client.GarbageReport
-					checked, err = c.fileSystem.CheckReferences(ctx, kept.number, []client.ObjectReference{{Inode: kept.number, ObjectID: kept.ObjectID}})
-					if errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EUCLEAN) || err == nil && len(checked.Objects) == 0 {
-						findings.addProblem(KindContents, "inode %d, in the trash or in a snapshot: %s", kept.number, damage)
-						continue
-					}
-				}
-				if err != nil {
-					return err
-				}
+// checkBatch calls reportDamage with the first damage of each inode.
+func (c contentsChecker) checkBatch(ctx context.Context, batch []byte, reportDamage func(number uint64, damage string)) error {
+	buffer := readBuffers.Get().(*[readBufferSize]byte)
+	defer readBuffers.Put(buffer)
+	var damagedNumber uint64
+	for number, extent := range listExtents(batch) {
+		if number == damagedNumber {
+			continue
+		}
+		damage, err := c.findExtentDamage(ctx, number, extent, buffer[:])
+		if damage != "" {
+			// A collector may have deleted the object since the cut, unless there is a hold or an unchecked recovery.
+			var checked client.GarbageReport
+			checked, err = c.fileSystem.CheckReferences(ctx, number, []client.ObjectReference{{Inode: number, ObjectID: extent.ObjectID}})
+			if errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.ENOTSUP) || err == nil && len(checked.Objects) == 0 {
+				reportDamage(number, damage)
+				damagedNumber, err = number, nil
 			}
-			return nil
-		})
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
 	}
-	return group.Wait()
+	return nil
 }
 
-// findExtentDamage returns why an extent cannot be read from damageOffset on, or an empty string.
-func (c contentsChecker) findExtentDamage(ctx context.Context, number uint64, extent client.Extent, buffer []byte) (damage string, damageOffset uint64, _ error) {
+// findExtentDamage returns why an extent cannot be read, or an empty string.
+func (c contentsChecker) findExtentDamage(ctx context.Context, number uint64, extent client.Extent, buffer []byte) (string, error) {
 	end := extent.End()
 	if extent.ObjectID == 0 { // A content file has no checksums.
 		end = extent.Offset + 1
@@ -185,10 +199,10 @@ func (c contentsChecker) findExtentDamage(ctx context.Context, number uint64, ex
 	for offset := extent.Offset; offset < end; offset += readBufferSize {
 		part := extent.Intersect(offset, min(offset+readBufferSize, end))
 		if err := object.Read(ctx, c.store, number, part, buffer[:part.Length]); errors.Is(err, object.ErrDamaged) || errors.Is(err, fs.ErrNotExist) {
-			return fmt.Sprintf("at offset %d: %v", offset, err), offset, nil
+			return fmt.Sprintf("at offset %d: %v", offset, err), nil
 		} else if err != nil {
-			return "", 0, fmt.Errorf("inode %d: %s", number, err.Error()) // The storage's errno must not pass for a deleted file.
+			return "", fmt.Errorf("inode %d: %s", number, err.Error()) // The storage's errno must not pass for a deleted file.
 		}
 	}
-	return "", 0, nil
+	return "", nil
 }

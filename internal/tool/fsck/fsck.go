@@ -81,10 +81,8 @@ type Report struct {
 	// UncheckedRecoveries are the arguments for admin.Client.FinishRecovery.
 	UncheckedRecoveries []UncheckedRecovery `json:"-"`
 
-	// hasLayouts has the file systems in which some file has a layout.
-	hasLayouts map[string]bool
-	// keptExtents is by file system.
-	keptExtents map[string][]keptExtent
+	// references is by file system.
+	references map[string]*references
 	// mutex guards the report and its findings during a check.
 	mutex sync.Mutex
 }
@@ -131,7 +129,7 @@ func Check(ctx context.Context, cluster cut.Cluster, options Options) (*Report, 
 	if err != nil {
 		return nil, err
 	}
-	report := &Report{Problems: []Problem{}, Warnings: []string{}, hasLayouts: map[string]bool{}, keptExtents: map[string][]keptExtent{}}
+	report := &Report{Problems: []Problem{}, Warnings: []string{}, references: map[string]*references{}}
 	var failures []error
 	recordFailure := func(err error) {
 		failures, report.Errors = append(failures, err), append(report.Errors, err.Error())
@@ -143,6 +141,7 @@ func Check(ctx context.Context, cluster cut.Cluster, options Options) (*Report, 
 	for index, fileSystem := range fileSystems {
 		allFindings[index] = &findings{fileSystem: fileSystem.Name, fileSystemID: fileSystem.Id, report: report}
 		checks.Go(func() error {
+			allFindings[index].update(func(report *Report) { report.references[fileSystem.Name] = &references{} })
 			checkErrors[index] = checkFileSystem(ctx, cluster, allFindings[index], partitionSlots, options)
 			return nil
 		})
@@ -238,15 +237,15 @@ func checkFileSystem(ctx context.Context, cluster cut.Cluster, findings *finding
 				return err
 			}
 			defer content.Tables.Free()
-			hasLayouts := checker.checkPartition(part.Entry, content)
-			accounting.checkPartition(part.Entry, content)
-			hasObjects := content.Tables.HasObjects()
+			checker.checkPartition(part.Entry, content)
+			listed := listReferences(content.Tables)
+			accounting.checkPartition(part.Entry, content, &listed)
 			findings.update(func(report *Report) {
-				if hasObjects && !slices.Contains(report.FileSystemsWithObjects, findings.fileSystem) {
+				report.references[findings.fileSystem].merge(listed)
+				if listed.hasObjects() && !slices.Contains(report.FileSystemsWithObjects, findings.fileSystem) {
 					report.FileSystemsWithObjects = append(report.FileSystemsWithObjects, findings.fileSystem)
 				}
 				report.PartitionCount++
-				report.hasLayouts[findings.fileSystem] = report.hasLayouts[findings.fileSystem] || hasLayouts
 				if version := content.Assignment.GetUncheckedRecoveryVersion(); version != 0 {
 					report.UncheckedRecoveries = append(report.UncheckedRecoveries, UncheckedRecovery{findings.fileSystem, part.Entry.PartitionId, version})
 				}

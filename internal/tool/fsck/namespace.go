@@ -44,7 +44,7 @@ func newNamespaceChecker(findings *findings) *namespaceChecker {
 	return &namespaceChecker{findings: findings, openInodes: map[uint64]openInode{}, parents: map[uint64]uint64{}}
 }
 
-func (c *namespaceChecker) checkPartition(entry *pb.RouteEntry, content *cut.Content) (hasLayouts bool) {
+func (c *namespaceChecker) checkPartition(entry *pb.RouteEntry, content *cut.Content) {
 	assignment := content.Assignment
 	// A partition enters the route before it commits its range, and is empty until then.
 	isAwaitingRange := assignment == nil && content.Tables.InodeCount()+content.Tables.DentryCount() == 0
@@ -65,7 +65,6 @@ func (c *namespaceChecker) checkPartition(entry *pb.RouteEntry, content *cut.Con
 			continue
 		}
 		if attributes.HasLayout {
-			hasLayouts = true
 			if err := content.Tables.VerifyExtents(number); err != nil {
 				c.findings.addProblem(KindContents, "inode %d: %v", number, err)
 			}
@@ -88,7 +87,6 @@ func (c *namespaceChecker) checkPartition(entry *pb.RouteEntry, content *cut.Con
 	for _, dangling := range localLinks {
 		c.matchLink(dangling, nil, false)
 	}
-	return hasLayouts
 }
 
 // checkDentries returns the links to local files, sorted by target, and each directory's subdirectory count.

@@ -102,6 +102,7 @@ func startPass(ctx context.Context, store *storage.Store) (*pass, error) {
 		return nil, fmt.Errorf("file system %q was deleted: %w", info.Name, syscall.ESTALE)
 	}
 	p.retention, p.summary.HasUncheckedRecovery, p.coldStartID = GetRetention(info.Settings), info.HasUncheckedRecovery, info.ColdStartId
+	p.reportHolds(decodeHolds(info.Settings))
 	p.getStorageTime = sync.OnceValues(func() (time.Time, error) { return readStorageTime(ctx, store) })
 	return p, p.refreshPartitions(ctx)
 }
@@ -173,7 +174,7 @@ func (p *pass) expireRemovedFiles(ctx context.Context, start uint64) error {
 	if err != nil || report.RemovedInodeCount == 0 {
 		return err
 	}
-	if holds, err := p.listHolds(ctx); err != nil || len(holds)+len(report.Holds) > 0 {
+	if err := p.readHolds(ctx); err != nil || p.isStopped(report) {
 		return err
 	}
 	if err := p.controlContents(ctx, start, client.ContentsControl{ExpireRemovedInodes: true}); err != nil {

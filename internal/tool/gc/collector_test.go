@@ -170,7 +170,7 @@ func TestRetentionNeedsBothClocks(t *testing.T) {
 }
 
 func (f *fixture) withHold(name string) dump.Options {
-	return dump.Options{AddHold: func(ctx context.Context) ([]client.Partition, error) { return AddHold(ctx, f.fileSystem, name) }}
+	return dump.Options{AddHold: func(ctx context.Context) ([]client.Partition, error) { return f.getHolds().Add(ctx, name) }}
 }
 
 func TestHoldStopsDeletionsUntilItsRelease(t *testing.T) {
@@ -182,10 +182,10 @@ func TestHoldStopsDeletionsUntilItsRelease(t *testing.T) {
 		require.Equal(t, Summary{WaitingObjectCount: 6, Holds: []string{"nightly", "weekly"}}, f.collect(t, immediately))
 		_, err := Collect(t.Context(), f.store, withSweep(immediately))
 		require.ErrorContains(t, err, `hold "nightly"`)
-		require.NoError(t, ReleaseHold(t.Context(), f.fileSystem, "nightly"))
-		require.ErrorIs(t, ReleaseHold(t.Context(), f.fileSystem, "nightly"), ErrNoHold)
+		require.NoError(t, f.getHolds().Release(t.Context(), "nightly"))
+		require.ErrorIs(t, f.getHolds().Release(t.Context(), "nightly"), ErrNoHold)
 		require.Zero(t, f.collect(t, immediately).DeletedObjectCount)
-		require.NoError(t, ReleaseHold(t.Context(), f.fileSystem, "weekly"))
+		require.NoError(t, f.getHolds().Release(t.Context(), "weekly"))
 		require.EqualValues(t, 6, f.collect(t, immediately).DeletedObjectCount)
 	})
 }
@@ -194,7 +194,7 @@ func TestHoldCoversAPartitionThatIsAddedBeforeTheCut(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		isFirst := true
 		f.writeDump(dump.Options{AddHold: func(ctx context.Context) ([]client.Partition, error) {
-			held, err := AddHold(ctx, f.fileSystem, "nightly")
+			held, err := f.getHolds().Add(ctx, "nightly")
 			if isFirst {
 				isFirst = false
 				f.addPartitions(len(held) + 2)

@@ -170,6 +170,8 @@ func (f *fixture) setRetention(retention time.Duration) {
 	require.NoError(f.t, err)
 }
 
+func (f *fixture) getHolds() Holds { return Holds{f.client, f.fileSystem} }
+
 func (f *fixture) setHook(call hook) { f.hook.Store(&call) }
 
 // runOnce calls run at the first operation on a key that starts with prefix. The operation continues afterwards.

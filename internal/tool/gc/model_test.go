@@ -294,7 +294,7 @@ func (m *model) dropDumps(isDropped func(*modelDump) bool) {
 
 func (m *model) releaseHold() {
 	for _, name := range m.holds {
-		require.NoError(m.t, ReleaseHold(m.t.Context(), m.fileSystem, name))
+		require.NoError(m.t, m.getHolds().Release(m.t.Context(), name))
 	}
 	m.holds = nil
 }

@@ -26,7 +26,7 @@ func (p *pass) deleteUnreferenced(ctx context.Context, start, historyID uint64, 
 		return nil, err
 	}
 	// A partition has only the holds that are older than it.
-	if holds, err := p.listHolds(ctx); err != nil || len(holds) > 0 || p.summary.HasUncheckedRecovery {
+	if err := p.readHolds(ctx); err != nil || p.isStopped(checked) {
 		return nil, cmp.Or(err, errDeletionsStopped)
 	}
 	if err := p.verifyOwner(ctx); err != nil {
@@ -41,20 +41,20 @@ func (p *pass) deleteUnreferenced(ctx context.Context, start, historyID uint64, 
 	return checked.Objects, nil
 }
 
-// listHolds returns the holds of the file system, and adds them to the summary.
-func (p *pass) listHolds(ctx context.Context) ([]string, error) {
-	holds, err := callWithTimeout(ctx, func(ctx context.Context) ([]string, error) { return ListHolds(ctx, p.fileSystem) })
-	p.reportHolds(holds)
-	return holds, err
+// readHolds adds those of the root's partition to the holds that the managers had at the start of the pass.
+func (p *pass) readHolds(ctx context.Context) error {
+	state, err := p.listGarbage(ctx, client.RootInode, nil, 1)
+	p.reportHolds(state.Holds)
+	return err
 }
 
 func (p *pass) reportHolds(holds []string) {
-	p.updateSummary(func(summary *Summary) {
-		summary.Holds = slices.Compact(slices.Sorted(slices.Values(append(summary.Holds, holds...))))
-	})
+	if len(holds) > 0 {
+		p.updateSummary(func(summary *Summary) { summary.Holds = mergeHolds(summary.Holds, holds) })
+	}
 }
 
-// isStopped saves the work that deleteUnreferenced is known to refuse. state is that of a partition.
+// isStopped reports whether the pass has met a hold or an unchecked recovery. state is that of a partition.
 func (p *pass) isStopped(state client.GarbageReport) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

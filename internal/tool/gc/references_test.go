@@ -2,8 +2,10 @@ package gc
 
 import (
 	"bytes"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,7 +17,9 @@ import (
 	"github.com/mulberry-render-works/rangefs/contents"
 	"github.com/mulberry-render-works/rangefs/contents/object"
 	"github.com/mulberry-render-works/rangefs/contents/storage"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
+	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
 )
 
 func (v volume) deleteSnapshot(t *testing.T, name string) {
@@ -40,7 +44,7 @@ func TestRetentionStartsAtTheEndOfTheLastSnapshot(t *testing.T) {
 		"during a hold": func(f *fixture, _ client.ObjectReference) {
 			f.writeDump(f.withHold("nightly"))
 			f.collect(f.t, Options{})
-			require.NoError(f.t, ReleaseHold(f.t.Context(), f.fileSystem, "nightly"))
+			require.NoError(f.t, f.getHolds().Release(f.t.Context(), "nightly"))
 		},
 		"an earlier release": func(f *fixture, reference client.ObjectReference) {
 			f.writeList(encodeList([]client.ObjectReference{reference}), 0)
@@ -114,19 +118,117 @@ func TestHoldCoversLaterPartitions(t *testing.T) {
 		numbers := f.createFilesInNewPartitions(40, "first")
 		f.overwrite(t, "other", numbers...)
 		require.Equal(t, Summary{WaitingObjectCount: 40, Holds: []string{"migration"}}, f.collect(t, immediately))
-		require.NoError(t, ReleaseHold(t.Context(), f.fileSystem, "migration"))
+		require.NoError(t, f.getHolds().Release(t.Context(), "migration"))
 		require.EqualValues(t, 40, f.collect(t, immediately).DeletedObjectCount)
+	})
+}
+
+func TestHoldOutlastsARecoveryOfEveryPartition(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		numbers := f.createFiles(t, 4, "first")
+		var dumped []byte
+		f.recoverWithoutMutations(func() { dumped = f.writeDump(f.withHold("nightly")) })
+		f.finishRecoveries()
+		f.overwrite(t, "other", numbers...)
+		require.Equal(t, Summary{WaitingObjectCount: 4, Holds: []string{"nightly"}}, f.collect(t, immediately))
+		_, err := Collect(t.Context(), f.store, sweepOfLostContents)
+		require.ErrorContains(t, err, `hold "nightly"`)
+		require.NoError(t, f.getHolds().Release(t.Context(), "nightly"))
+		require.EqualValues(t, 4, f.collect(t, immediately).DeletedObjectCount)
+		require.False(t, bytes.Contains(dumped, []byte("nightly")))
+	})
+}
+
+// addCopyOfHold adds a hold as an earlier release does, without the managers.
+func (f *fixture) addCopyOfHold(start uint64) {
+	require.NoError(f.t, f.fileSystem.ControlContents(f.t.Context(), start, client.ContentsControl{AddHold: "nightly"}))
+}
+
+func TestHoldOfTheRootsPartitionCoversAll(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.overwrite(t, "other", f.createFilesInNewPartitions(40, "first")...)
+		f.addCopyOfHold(client.RootInode)
+		p, err := startPass(t.Context(), f.store)
+		require.NoError(t, err)
+		p.retention = 0
+		for _, partition := range p.partitions[1:] {
+			require.NoError(t, p.collectPartition(t.Context(), partition.Start, true))
+		}
+		require.Equal(t, 80, f.countKeys(t, object.Prefix))
 	})
 }
 
 func TestHoldThatTheRootHasLostIsRestored(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		f.addPartitions(2)
-		f.writeDump(f.withHold("nightly"))
-		require.NoError(t, f.fileSystem.ControlContents(t.Context(), client.RootInode, client.ContentsControl{ReleaseHold: "nightly"}))
-		require.NoError(t, RestoreHolds(t.Context(), f.fileSystem))
-		f.overwrite(t, "other", f.createFile(t, "file", "first"))
-		require.Zero(t, f.collect(t, immediately).DeletedObjectCount)
+		f.addCopyOfHold(f.listPartitions()[1].Start)
+		require.NoError(t, f.getHolds().Restore(t.Context()))
+		holds, err := f.getHolds().List(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, []string{"nightly"}, holds)
+	})
+}
+
+func TestDumpsWithOneHoldNameAreIndependent(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		ctx, holds, name := t.Context(), f.getHolds(), strings.Repeat("n", inode.MaxNameLength)
+		failed, finished, killed := NewPartialName(name), NewPartialName(name), NewPartialName(name)
+		for _, partialName := range []string{failed, finished, killed} {
+			_, err := holds.Add(ctx, partialName)
+			require.NoError(t, err)
+		}
+		require.NoError(t, holds.Confirm(ctx, finished, name))
+		require.NoError(t, holds.ReleasePartial(ctx, failed))
+		require.ElementsMatch(t, []string{name, killed}, f.collect(t, Options{}).Holds)
+		require.NoError(t, holds.Release(ctx, name))
+		require.ErrorIs(t, holds.Confirm(ctx, killed, name), ErrNoHold)
+		require.Empty(t, f.collect(t, Options{}).Holds)
+	})
+}
+
+func TestFsckReadsFilesThatMoveAfterTheCut(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		numbers := f.createFiles(t, 3, "first")
+		f.takeSnapshot("delivery")
+		for _, number := range numbers {
+			require.NoError(t, f.store.DeleteObject(t.Context(), object.FormatKey(number, f.getReference(number).ObjectID)))
+		}
+		report := f.RequireConsistent()
+		require.NoError(t, f.fileSystem.Rename(t.Context(), "0/file", "moved"))
+		require.NoError(t, f.fileSystem.Unlink(t.Context(), "1/file"))
+		f.overwrite(t, "other", numbers[2])
+		require.NoError(t, fsck.CheckContents(t.Context(), f.client, f.fileSystem, f.directory, report))
+		require.Len(t, report.Problems, 3)
+		require.Contains(t, fmt.Sprint(report.Problems), `"/moved": at offset 0`)
+	})
+}
+
+func TestFsckReadsTheContentFilesOfSnapshots(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		number := f.createContentFile("former", 5, []byte("first"))
+		require.NoError(t, storage.ControlPartitions(t.Context(), f.fileSystem, client.ContentsControl{Upgrade: true}))
+		f.takeSnapshot("first")
+		f.takeSnapshot("second")
+		f.overwrite(t, "other", number)
+		require.NoError(t, f.store.DeleteObject(t.Context(), object.FormatKey(number, 0)))
+		report := f.RequireConsistent()
+		require.NoError(t, fsck.CheckContents(t.Context(), f.client, f.fileSystem, f.directory, report))
+		require.Len(t, report.Problems, 1)
+	})
+}
+
+func TestNoHoldIsAddedWhileAPartitionIsUnavailable(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.addPartitions(3)
+		for _, server := range f.Servers()[1:] {
+			server.Kill()
+		}
+		_, err := f.getHolds().Add(t.Context(), "nightly")
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		for _, server := range f.Servers()[1:] {
+			server.Start()
+		}
+		require.Empty(t, f.collect(t, Options{}).Holds)
 	})
 }
 

@@ -89,11 +89,11 @@ func (s *sweeper) readHistories(ctx context.Context, partitions []client.Partiti
 	var mutex sync.Mutex
 	return visitPartitions(ctx, partitions, partitionParallelism, func(ctx context.Context, start uint64) error {
 		state, err := s.listGarbage(ctx, start, nil, 1)
-		switch {
+		switch holds := mergeHolds(s.summary.Holds, state.Holds); {
 		case err != nil:
 			return err
-		case len(state.Holds) > 0:
-			return fmt.Errorf("hold %q stops all deletions until 'rangefs gc %s --release NAME'", state.Holds[0], s.fileSystem.Name())
+		case len(holds) > 0:
+			return fmt.Errorf("hold %q stops all deletions until 'rangefs gc %s --release NAME'", holds[0], s.fileSystem.Name())
 		case state.MayHaveLostContents && !deletesLostContents:
 			return ErrLostContents
 		}

@@ -289,7 +289,7 @@ func TestWritersAndABackupBesideCollectorsAndFaults(t *testing.T) {
 		dumped, backup := f.writeDump(f.withHold("backup")), createDirectory(t)
 		time.Sleep(5 * time.Second)
 		copySlowly(t, f.directory, backup)
-		require.NoError(t, ReleaseHold(t.Context(), f.fileSystem, "backup"))
+		require.NoError(t, f.getHolds().Release(t.Context(), "backup"))
 		stop()
 		group.Wait()
 
