@@ -153,7 +153,8 @@ func (e *exchange) fetchKey() partition.Disposition {
 	e.replica.UnlockState()
 	e.response.Attributes, e.response.HasMore = append(e.response.Attributes[:0], fetched.Attributes...), fetched.HasEntries
 	e.response.Inode, e.response.Type, e.response.Generation = fetched.Inode, fetched.Type, fetched.Generation
-	e.response.RestoreErrno = fetched.RestoreErrno
+	e.replica.refuseRestoreOverQuota(e.request.Transaction.Fetch, &fetched)
+	e.response.RestoreErrno, e.response.TrashedSize = fetched.RestoreErrno, fetched.TrashedSize
 	return disposition
 }
 
@@ -161,10 +162,13 @@ func (e *exchange) fetchKeys(keys []*pb.LeaseKey) {
 	results := make([]pb.Fetched, len(keys))
 	e.response.Fetched = make([]*pb.Fetched, len(keys))
 	state := e.replica.LockState()
-	defer e.replica.UnlockState()
 	for index, key := range keys {
 		view, fetched := state.NewView(), &results[index]
 		fetched.IsUnavailable = view.Fetch(key, fetched) != partition.Done
 		e.response.Fetched[index] = fetched
+	}
+	e.replica.UnlockState()
+	for index, key := range keys {
+		e.replica.refuseRestoreOverQuota(key, &results[index])
 	}
 }

@@ -1,6 +1,10 @@
 package server
 
-import "github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+import (
+	"syscall"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
 
 // A partition reports early once it has used 1/quotaReportDivisor of what remains in the file system, or
 // 1/grantReportDivisor of what remains of its grant.
@@ -29,4 +33,14 @@ func (r *replica) attachQuotaThreshold(command *pb.PartitionCommand) (isOverQuot
 		r.server.agent.Notify()
 	}
 	return count+1 >= command.QuotaThreshold
+}
+
+// refuseRestoreOverQuota gives the fetch of an inode in the trash the errno that a create would get now.
+func (r *replica) refuseRestoreOverQuota(key *pb.LeaseKey, fetched *pb.Fetched) {
+	if len(key.Name) > 0 || len(fetched.Attributes) > 0 || fetched.RestoreErrno != 0 {
+		return
+	}
+	if status := r.getStatus(); status.inodeQuota != 0 && (status.inodeCount >= status.inodeQuota || r.attachQuotaThreshold(new(pb.PartitionCommand))) {
+		fetched.RestoreErrno = uint32(syscall.EDQUOT)
+	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 	"github.com/mulberry-render-works/rangefs/internal/server/transaction"
 )
@@ -38,6 +40,22 @@ type quotaAuditor struct {
 	// lastReview is the time at which the results of earlier audits were examined, or the last audit ended. Only the holder of
 	// isRunning uses it.
 	lastReview time.Duration
+	// workEnded signals the end of each audit and of each check.
+	workEnded broadcast
+}
+
+// StartQuotaWork implements transaction.Replica.
+func (r *replica) StartQuotaWork() <-chan struct{} {
+	ended, isDemanded := r.usage.auditor.workEnded.getSignal(), false
+	r.Inspect(func(state *partition.Partition) {
+		isDemanded = state.GetTables().ListAuditWork(false) != nil || len(state.GetTables().ListCheckDemands()) > 0
+	})
+	if !isDemanded {
+		return nil
+	}
+	r.auditQuotas(r.server.clock.Now())
+	r.checkQuotas()
+	return ended
 }
 
 // auditQuotas starts the audits that are due. It does not block.
@@ -57,6 +75,7 @@ func (r *replica) auditQuotas(now time.Duration) {
 		return
 	}
 	r.server.tasks.spawn(func(ctx context.Context) {
+		defer auditor.workEnded.notify()
 		defer auditor.isRunning.Store(false)
 		if !r.commitInTerm(term, work) || len(work.StartedAudits) == 0 {
 			return
@@ -74,101 +93,152 @@ func (r *replica) auditQuotas(now time.Duration) {
 }
 
 // findQuotaFlags waits a little for an audit that decides them, since the sender asks again only in its next round.
-func (r *replica) findQuotaFlags(ctx context.Context, directories []uint64) []uint32 {
+func (r *replica) findQuotaFlags(ctx context.Context, sender uint64, directories []uint64) (flags []uint32, reply *pb.UsageReply) {
 	ctx, cancel := context.WithTimeout(ctx, auditReplyTimeout)
 	defer cancel()
-	flags := make([]uint32, len(directories))
+	flags = make([]uint32, len(directories))
 	_ = waitUntil(ctx, &r.applied, func() (isDecided bool) {
 		tables := r.LockState().GetTables()
 		defer r.UnlockState()
 		isDecided = true
 		for index, directory := range directories {
 			var awaitsAudit bool
-			flags[index], awaitsAudit = tables.FindQuotaFlags(directory, namespace.MinGrowth)
+			flags[index], awaitsAudit = tables.FindQuotaFlags(directory)
 			isDecided = isDecided && !awaitsAudit
 		}
 		return isDecided
 	})
-	return flags
+	if r.server.node.GetClusterVersion() < schema.Version4 || !r.getStatus().hasQuotas {
+		return flags, nil
+	}
+	reply = &pb.UsageReply{ByteLimits: make([]uint64, len(directories))}
+	r.Inspect(func(state *partition.Partition) {
+		for index, directory := range directories {
+			if byteLimit, found := state.GetTables().FindByteLimit(directory, sender); found {
+				flags[index], reply.ByteLimits[index] = flags[index]|flagHasByteLimit, byteLimit
+			}
+		}
+	})
+	return flags, reply
 }
 
-// collectReleases returns once every decrease of usage that has happened within reach has arrived. Each round
-// brings it one partition closer.
+// collectReleases returns once every decrease of usage that has happened within reach has arrived.
 func (r *replica) collectReleases(ctx context.Context, reach namespace.Reach) error {
+	// A server below version 4 does not name its senders, so only a current route can be trusted.
+	if r.server.node.GetClusterVersion() >= schema.Version4 {
+		if err := r.flushPartitions(ctx, reach); !errors.Is(err, errRouteIsStale) {
+			return err
+		}
+	}
 	routeContext, cancel := context.WithTimeout(ctx, auditRouteTimeout)
 	r.fileSystem.RefreshRoute(routeContext)
 	cancel()
+	return r.flushPartitions(ctx, reach)
+}
+
+// flushPartitions does the work of collectReleases with the current route. Each round brings a decrease one partition closer.
+func (r *replica) flushPartitions(ctx context.Context, reach namespace.Reach) error {
 	var partitionIDs []uint64
-	missing := reach
+	missing, highestStart := reach, uint64(0)
 	for _, entry := range r.fileSystem.routes.GetRoute().Entries() {
-		if reach.MayInclude(entry.Start) || entry.PartitionId == r.group.ID() {
+		if highestStart = max(highestStart, entry.Start); reach.MayInclude(entry.Start) || entry.PartitionId == r.group.ID() {
 			partitionIDs, missing = append(partitionIDs, entry.PartitionId), missing.Without(entry.Start)
 		}
 	}
 	if missing.HasPartitions() {
 		return errRouteIsStale
 	}
+	var formerReplies []*pb.UsageReply
 	for range reach.Height {
-		group, ctx := errgroup.WithContext(ctx)
+		var group errgroup.Group
 		group.SetLimit(flushConcurrency)
-		for _, partitionID := range partitionIDs {
-			group.Go(func() error { return r.fileSystem.requestFlush(ctx, partitionID) })
+		replies := make([]*pb.UsageReply, len(partitionIDs))
+		for index, partitionID := range partitionIDs {
+			group.Go(func() (err error) {
+				// A new partition has the highest start. It may share the bit of one that the route has.
+				if replies[index], err = r.fileSystem.requestFlush(ctx, partitionID); replies[index].GetHighestSender() > highestStart {
+					return errRouteIsStale
+				}
+				return err
+			})
 		}
 		if err := group.Wait(); err != nil {
 			return err
 		}
+		// If no partition has changed since the start of its former flush, no decrease is on its way.
+		if slices.EqualFunc(formerReplies, replies, func(former, reply *pb.UsageReply) bool { return former != nil && former.EqualVT(reply) }) {
+			break
+		}
+		formerReplies = replies
 	}
 	// A decrease of the last round may have ended in a local directory that was removed or moved during that round.
-	return r.fileSystem.requestFlush(ctx, r.group.ID())
+	_, err := r.fileSystem.requestFlush(ctx, r.group.ID())
+	return err
 }
 
-// requestFlush outlasts an election.
-func (f *fileSystem) requestFlush(ctx context.Context, partitionID uint64) error {
+func (f *fileSystem) requestFlush(ctx context.Context, partitionID uint64) (*pb.UsageReply, error) {
+	response, err := f.repeatUsageCall(ctx, partitionID, &pb.UsageRequest{IsFlush: true})
+	return response.GetUsageReply(), err
+}
+
+// repeatUsageCall outlasts an election.
+func (f *fileSystem) repeatUsageCall(ctx context.Context, partitionID uint64, request *pb.UsageRequest) (*pb.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, usageCallTimeout)
 	defer cancel()
 	for start := time.Now(); ; {
-		response, err := f.Call(ctx, partitionID, &pb.TransactionRequest{Usage: &pb.UsageRequest{IsFlush: true}})
+		response, err := f.Call(ctx, partitionID, &pb.TransactionRequest{Usage: request})
 		if err == nil && response.Status == pb.Status_STATUS_OK {
-			return nil
+			return response, nil
+		}
+		if response.GetStatus() == pb.Status_STATUS_REDIRECT {
+			return nil, errRouteIsStale
 		}
 		if clock.Sleep(ctx, router.GetBackoff(time.Since(start))) != nil {
-			return fmt.Errorf("partition %d: %w", partitionID, cmp.Or(err, fmt.Errorf("%s %s", response.GetStatus(), response.GetMessage())))
+			return nil, fmt.Errorf("partition %d: %w", partitionID, cmp.Or(err, fmt.Errorf("%s %s", response.GetStatus(), response.GetMessage())))
 		}
 	}
 }
 
-// flushReleases returns once the partition has passed on every decrease that it had at the call. Without one, it commits nothing.
-func (r *replica) flushReleases(ctx context.Context) error {
+// waitForRelinks returns once the tables have every removal and move that was acknowledged before the call.
+func (r *replica) waitForRelinks(ctx context.Context) (barrierIndex uint64, err error) {
 	if err := r.WaitReadBarrier(ctx); err != nil {
-		return err
+		return 0, err
 	}
-	barrierIndex := r.getStatus().appliedIndex
-	if err := waitUntil(ctx, &r.applied, func() bool {
+	barrierIndex = r.getStatus().appliedIndex
+	return barrierIndex, waitUntil(ctx, &r.applied, func() bool {
 		defer r.UnlockState()
 		return !r.LockState().HasPendingRelink(barrierIndex)
-	}); err != nil {
-		return err
+	})
+}
+
+// flushReleases returns once the partition has passed on every decrease that it had at the call. Without one, it commits nothing.
+func (r *replica) flushReleases(ctx context.Context) (reply *pb.UsageReply, err error) {
+	if _, err := r.waitForRelinks(ctx); err != nil {
+		return nil, err
 	}
 	var hasRelease bool
-	if r.Inspect(func(state *partition.Partition) { hasRelease = state.GetTables().HasUnreportedRelease() }); !hasRelease {
-		return nil
+	r.Inspect(func(state *partition.Partition) {
+		reply, hasRelease = state.GetTables().DescribeFlush(), state.GetTables().HasUnreportedRelease()
+	})
+	if !hasRelease {
+		return reply, nil
 	}
 	u := &r.usage
 	if err := waitUntil(ctx, &u.roundEnded, func() bool { return !u.isRunning.Swap(true) }); err != nil {
-		return err
+		return nil, err
 	}
 	defer u.endRound()
 	term := r.GetServingTerm()
 	if term == 0 {
-		return multiraft.ErrNotLeader
+		return nil, multiraft.ErrNotLeader
 	}
 	u.setTerm(term, r.server.clock.Now())
-	for u.next = 0; r.runUsageRound(ctx); {
+	for u.next = 0; r.runUsageRound(ctx, true); {
 		if u.next == 0 {
-			return nil
+			return reply, nil
 		}
 	}
-	return errFlushFailed
+	return nil, errFlushFailed
 }
 
 // waitUntil evaluates isReady at first, and after each signal of changes.

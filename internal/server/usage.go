@@ -41,6 +41,7 @@ type usageReporter struct {
 	// roundEnded signals each release of isRunning.
 	roundEnded broadcast
 	auditor    quotaAuditor
+	checker    quotaChecker
 	notices    quotaNotices
 
 	// Only the holder of isRunning uses the other fields.
@@ -52,7 +53,8 @@ type usageReporter struct {
 	// hasMore is set while a round has left a page.
 	hasMore bool
 	// settlement has the results of the last round. It shares the commit of the next one.
-	settlement *pb.UsageSettlement
+	settlement  *pb.UsageSettlement
+	nameCounter namespace.NameCounter
 }
 
 // reportUsage starts a round of reports, if one is due. It does not block.
@@ -76,7 +78,7 @@ func (r *replica) reportUsage(now time.Duration) {
 	r.server.tasks.spawn(func(ctx context.Context) {
 		defer u.endRound()
 		u.lastRound = now
-		r.runUsageRound(ctx)
+		r.runUsageRound(ctx, false)
 	})
 }
 
@@ -92,16 +94,16 @@ func (u *usageReporter) endRound() {
 }
 
 // runUsageRound reports one page, and returns whether every recipient has taken it. The caller holds isRunning.
-func (r *replica) runUsageRound(ctx context.Context) (isComplete bool) {
+func (r *replica) runUsageRound(ctx context.Context, isFlush bool) (isComplete bool) {
 	r.usage.hasMore = false
-	round := usageRound{replica: r, isUrgent: r.usage.isUrgent.Swap(false), calls: map[uint64]*usageCall{}}
+	round := usageRound{replica: r, isUrgent: r.usage.isUrgent.Swap(false), isFlush: isFlush, calls: map[uint64]*usageCall{}}
 	return round.run(ctx)
 }
 
 type usageRound struct {
 	*replica
-	isUrgent bool
-	owned    namespace.Range
+	isUrgent, isFlush bool
+	owned             namespace.Range
 	// calls is by partition id.
 	calls map[uint64]*usageCall
 }
@@ -110,17 +112,18 @@ type usageRound struct {
 type usageCall struct {
 	request          *pb.UsageRequest
 	reports, queries []namespace.DueReport
-	// flags is parallel to reports and then queries.
+	// flags, and byteLimits unless it is empty, are parallel to reports and then queries.
 	flags      []uint32
+	byteLimits []uint64
 	isAnswered bool
 }
 
-func (r *usageRound) listWork() (work namespace.UsageWork, scanPage *pb.UsageSettlement) {
+func (r *usageRound) listWork() (work namespace.UsageWork, hasScan bool) {
 	r.Inspect(func(state *partition.Partition) {
 		r.owned = state.GetRange()
-		work, scanPage = state.GetTables().ListUsageWork(r.owned, r.usage.next, usagePageLength), state.GetTables().ListUsageClaims(usagePageLength)
+		work, hasScan = state.GetTables().ListUsageWork(r.owned, r.usage.next, usagePageLength, r.isFlush), state.GetTables().HasUsageScan()
 	})
-	return work, scanPage
+	return work, hasScan
 }
 
 // commitSettlement reports whether the round may continue. After a failure, the reports of the settlement are repeated.
@@ -137,14 +140,18 @@ func (r *replica) commitInTerm(term uint64, settlement *pb.UsageSettlement) (isA
 
 func (r *usageRound) run(ctx context.Context) (isComplete bool) {
 	u := &r.usage
-	work, scanPage := r.listWork()
+	work, hasScan := r.listWork()
 	// A partition without work is below version 3.
-	if len(work.LocalChanges)+len(u.settlement.ReportedChanges) > 0 || len(work.Reports) == 0 && scanPage == nil && u.next == 0 {
+	if len(work.LocalChanges)+len(u.settlement.ReportedChanges) > 0 || len(work.Reports) == 0 && !hasScan && u.next == 0 {
 		if u.settlement.LocalChanges = work.LocalChanges; !r.commitSettlement() {
 			return false
 		}
-		work, scanPage = r.listWork()
+		work, _ = r.listWork()
 	}
+	var scanPage *pb.UsageSettlement
+	r.Inspect(func(state *partition.Partition) {
+		scanPage = state.GetTables().ListUsageClaims(usagePageLength, &u.nameCounter)
+	})
 	u.next, u.settlement.Sequence = work.Next, work.Sequence
 	r.buildCalls(work, scanPage)
 	isComplete = r.sendCalls(ctx)
@@ -202,7 +209,7 @@ func (r *usageRound) sendCalls(ctx context.Context) (isComplete bool) {
 			ctx, cancel := context.WithTimeout(ctx, usageCallTimeout)
 			defer cancel()
 			response, err := r.fileSystem.Call(ctx, partitionID, &pb.TransactionRequest{Usage: call.request})
-			call.flags = response.GetQuotaFlags()
+			call.flags, call.byteLimits = response.GetQuotaFlags(), response.GetUsageReply().GetByteLimits()
 			if call.isAnswered = err == nil && response.Status == pb.Status_STATUS_OK && len(call.flags) == len(call.reports)+len(call.queries); call.isAnswered {
 				return nil
 			}
@@ -230,10 +237,19 @@ func (r *usageRound) recordReply(call *usageCall) {
 		if !due.IsQuery && (!due.HasMoved || r.hasMovePassed(due.Change)) {
 			settlement.ReportedChanges = append(settlement.ReportedChanges, due.Change)
 		}
-		if flags := call.flags[index]; due.Change.FormerParent == 0 && flags != due.Flags {
-			settlement.QuotaFlags = append(settlement.QuotaFlags, &pb.QuotaFlags{Directory: due.Change.Directory, Flags: flags})
+		state := buildQuotaState(r.owned, due.Change.Directory, call.flags, call.byteLimits, index)
+		if due.Change.FormerParent == 0 && (state.Flags != due.Flags || state.ByteLimit != due.ByteLimit) {
+			settlement.QuotaFlags = append(settlement.QuotaFlags, state)
 		}
 	}
+}
+
+// buildQuotaState returns what one index of a reply says about directory. A limit of bytes does not concern a subdirectory.
+func buildQuotaState(owned namespace.Range, directory uint64, flags []uint32, byteLimits []uint64, index int) *pb.QuotaFlags {
+	if owned.Contains(directory) || index >= len(byteLimits) {
+		return &pb.QuotaFlags{Directory: directory, Flags: flags[index] &^ flagHasByteLimit}
+	}
+	return &pb.QuotaFlags{Directory: directory, Flags: flags[index], ByteLimit: byteLimits[index]}
 }
 
 // hasMovePassed reports whether the first answer to the report of a move is usageMoveDelay old.
@@ -260,7 +276,12 @@ func (e *exchange) serveUsage(ctx context.Context) error {
 		return newVersionError(schema.Version3)
 	}
 	if request.IsFlush {
-		return r.flushReleases(ctx)
+		var err error
+		e.response.UsageReply, err = r.flushReleases(ctx)
+		return err
+	}
+	if len(request.LimitedDirectories) > 0 {
+		return r.adoptByteLimits(request.LimitedDirectories)
 	}
 	var disposition partition.Disposition
 	r.Inspect(func(state *partition.Partition) { disposition = state.CheckUsageRequest(request) })
@@ -277,11 +298,14 @@ func (e *exchange) serveUsage(ctx context.Context) error {
 	if e.setDisposition(disposition); disposition != partition.Done {
 		return nil
 	}
+	if request.IsCheck {
+		return e.serveQuotaCheck(ctx)
+	}
 	directories := make([]uint64, 0, len(request.Reports)+len(request.Queries))
 	for _, report := range request.Reports {
 		directories = append(directories, report.Directory)
 	}
-	e.response.QuotaFlags = r.findQuotaFlags(ctx, append(directories, request.Queries...))
+	e.response.QuotaFlags, e.response.UsageReply = r.findQuotaFlags(ctx, request.Sender, append(directories, request.Queries...))
 	if len(request.Reports)+len(request.Claims)+len(request.Queries) == 0 {
 		r.usage.notices.record(e.server.clock.Now())
 	} else if request.IsUrgent && r.getStatus().hasUsageWork {

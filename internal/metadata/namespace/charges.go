@@ -102,7 +102,7 @@ func (t *Tables) chargeRelink(step *pb.Step, attributes *inode.Attributes) {
 			t.addExtraLinks(number, step.NewParent, 1)
 		}
 		if step.FormerParent != 0 && !t.addExtraLinks(number, step.FormerParent, -1) && step.FormerParent == former || former == 0 && step.NewParent != 0 {
-			directory = cmp.Or(t.takeExtraLink(number), inode.Root) // A claim misses a second name in one directory.
+			directory = cmp.Or(t.takeExtraLink(number), t.getFallbackCharge(former))
 		}
 	}
 	for attributes.LinkCount <= 1 && t.takeExtraLink(number) != 0 {
@@ -111,10 +111,26 @@ func (t *Tables) chargeRelink(step *pb.Step, attributes *inode.Attributes) {
 	t.moveCharge(number, attributes.Size, former, directory)
 }
 
-// addExtraLinks reports false, and changes nothing, if the count would become negative.
-func (t *Tables) addExtraLinks(number, directory uint64, delta int64) bool {
+// getFallbackCharge returns the charge of an inode whose remaining names no claim has told.
+func (t *Tables) getFallbackCharge(former uint64) (directory uint64) {
+	switch {
+	case t.version < pb.CommandVersion_COMMAND_VERSION_4:
+		return inode.Root
+	case t.contents.UsageScan != nil:
+		return 0 // The claim is still to come.
+	}
+	return former // A scan of version 3 has missed a second name in one directory.
+}
+
+func (t *Tables) countExtraLinks(number, directory uint64) uint64 {
 	key := encodePair(number, directory)
 	count, _ := binary.Uvarint(t.getValue(tableExtraLinks, key[:]))
+	return count
+}
+
+// addExtraLinks reports false, and changes nothing, if the count would become negative.
+func (t *Tables) addExtraLinks(number, directory uint64, delta int64) bool {
+	key, count := encodePair(number, directory), t.countExtraLinks(number, directory)
 	if int64(count)+delta < 0 {
 		return false
 	}
@@ -138,14 +154,17 @@ func (t *Tables) takeExtraLink(number uint64) (directory uint64) {
 // applyClaim may be repeated, and may follow a change of the claim's dentry.
 func (t *Tables) applyClaim(claim *pb.UsageClaim) {
 	attributes, _ := t.GetInode(claim.Inode)
-	key := encodePair(claim.Inode, claim.Directory)
-	switch charged := t.getCharge(claim.Inode); {
+	charged, knownCount := t.getCharge(claim.Inode), t.countExtraLinks(claim.Inode, claim.Directory)
+	if charged == claim.Directory {
+		knownCount++
+	}
+	switch {
 	case attributes.LinkCount == 0:
 	case attributes.IsDirectory():
 		t.markUsageChange(claim.Inode, 0, Usage{})
 	case charged == 0:
 		t.moveCharge(claim.Inode, attributes.Size, 0, claim.Directory)
-	case charged != claim.Directory && attributes.LinkCount > 1 && t.getValue(tableExtraLinks, key[:]) == nil:
+	case attributes.LinkCount > 1 && knownCount <= uint64(min(claim.EarlierNameCount, attributes.LinkCount-1)):
 		t.addExtraLinks(claim.Inode, claim.Directory, 1)
 	default:
 		t.markUsageChange(charged, 0, Usage{}) // The scan follows a reset of the recipients.

@@ -17,7 +17,7 @@ type View interface {
 	GetTrashEntry(directory, sequence uint64) *pb.TrashEntry
 	// CheckRestorable returns why an inode that GetInode has not found cannot be taken from the trash, or zero.
 	CheckRestorable(number uint64) syscall.Errno
-	// GetTrashedSize returns what an inode in the trash of the mutation's own partition would add to usage, and zero for any other.
+	// GetTrashedSize returns what an inode in the trash would add to usage.
 	GetTrashedSize(number uint64) uint64
 	// CheckQuotas returns EDQUOT if a quota that the mutation's own partition knows forbids growth in a directory.
 	CheckQuotas(directory uint64, growth Growth) syscall.Errno

@@ -10,14 +10,16 @@ import (
 )
 
 // A partition enforces the quotas of its own directories from their usage, once an audit has confirmed it. The reply to a report tells it the state of the
-// quotas above, which it stores for the reported directory. It asks again for as long as one is reached.
+// quotas above, which it stores for the reported directory. It asks again for as long as one is reached. From version 4 on, that
+// state refuses only the mutations that arrived before the leader's last check of it (quotacheck.go).
 //
 //	tableQuotas:        directory -> Usage: the limits
-//	tableReachedQuotas: directory -> pb.QuotaFlag bits: 1 byte
+//	tableReachedQuotas: directory -> quotaState
 
 const (
 	flagBytesReached  = uint32(pb.QuotaFlag_QUOTA_FLAG_BYTES_REACHED)
 	flagInodesReached = uint32(pb.QuotaFlag_QUOTA_FLAG_INODES_REACHED)
+	flagHasByteLimit  = uint32(pb.QuotaFlag_QUOTA_FLAG_HAS_BYTE_LIMIT)
 
 	// A quota is near if less than this remains, which is a minute of a large farm's output.
 	nearBytes, nearInodeCount = 1 << 40, 10_000_000
@@ -39,24 +41,19 @@ func (t *Tables) SetQuota(view View, operation Operation) syscall.Errno {
 	return errno
 }
 
-func (t *Tables) getQuotaFlags(directory uint64) uint32 {
-	key := encodeNumber(directory)
-	if value := t.getValue(tableReachedQuotas, key[:]); len(value) > 0 {
-		return uint32(value[0])
-	}
-	return 0
-}
-
-func (t *Tables) setQuotaFlags(directory uint64, flags uint32) {
-	key := encodeNumber(directory)
-	t.writeRow(tableReachedQuotas, key[:], rowValue{[]byte{byte(flags)}, flags != 0})
-}
-
 // Growth is what a mutation would add to a directory.
 type Growth struct {
 	Usage
 	// arrivalIndex is pb.Mutation.ArrivalIndex.
 	arrivalIndex uint64
+}
+
+// GetArrivalIndex returns the pb.Mutation.ArrivalIndex of the mutation.
+func (g Growth) GetArrivalIndex() uint64 { return g.arrivalIndex }
+
+// isRefusedBy reports whether the flags of reached limits apply to the growth.
+func (g Growth) isRefusedBy(flags uint32) bool {
+	return flags&flagBytesReached != 0 || flags&flagInodesReached != 0 && g.InodeCount > 0
 }
 
 // MinGrowth exceeds only a limit that is reached.
@@ -74,27 +71,41 @@ func findReachedFlags(quota, usage, growth Usage) (flags uint32) {
 	return flags
 }
 
-// FindQuotaFlags returns the pb.QuotaFlag bits that growth would give the quotas of a directory and of its ancestors.
-// awaitsAudit reports that a further limit seems to be reached, and that the leader is going to find out.
-func (t *Tables) FindQuotaFlags(directory uint64, growth Growth) (flags uint32, awaitsAudit bool) {
+// listAncestors iterates over directory and its ancestors, up to the first one that the partition lacks.
+func (t *Tables) listAncestors(directory uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for remaining := maxLocalAncestors; remaining > 0 && yield(directory); remaining-- {
+			attributes, found := t.GetInode(directory)
+			if !found || directory == inode.Root {
+				return
+			}
+			directory = attributes.Parent
+		}
+	}
+}
+
+// findOwnFlags is FindQuotaFlags for the quota of one directory.
+func (t *Tables) findOwnFlags(directory uint64, growth Growth) (flags uint32, awaitsAudit bool) {
+	quota := t.getQuota(directory)
+	if quota == (Usage{}) {
+		return 0, false
+	}
+	usage, reach := t.getUsageAndReach(directory)
+	if flags = findReachedFlags(quota, usage, growth.Usage); flags == 0 || reach.Height == 0 {
+		return flags, false
+	}
+	return t.confirmReachedFlags(directory, quota, growth, flags)
+}
+
+// FindQuotaFlags returns the pb.QuotaFlag bits of the limits that are reached at a directory and its ancestors, by the last audits
+// and replies. awaitsAudit reports that a further limit seems to be reached, and that the leader is going to find out.
+func (t *Tables) FindQuotaFlags(directory uint64) (flags uint32, awaitsAudit bool) {
 	if !t.HasQuotas() {
 		return 0, false
 	}
-	for range maxLocalAncestors {
-		flags |= t.getQuotaFlags(directory)
-		if quota := t.getQuota(directory); quota != (Usage{}) {
-			usage, reach := t.getUsageAndReach(directory)
-			reachedFlags, isUncertain := findReachedFlags(quota, usage, growth.Usage), false
-			if reachedFlags != 0 && reach.Height > 0 {
-				reachedFlags, isUncertain = t.confirmReachedFlags(directory, quota, growth, reachedFlags)
-			}
-			flags, awaitsAudit = flags|reachedFlags, awaitsAudit || isUncertain
-		}
-		attributes, found := t.GetInode(directory)
-		if !found || directory == inode.Root {
-			break
-		}
-		directory = attributes.Parent
+	for ancestor := range t.listAncestors(directory) {
+		ownFlags, isUncertain := t.findOwnFlags(ancestor, MinGrowth)
+		flags, awaitsAudit = flags|ownFlags|t.getQuotaState(ancestor).flags&^flagHasByteLimit, awaitsAudit || isUncertain
 	}
 	return flags, awaitsAudit
 }
@@ -118,9 +129,16 @@ func (t *Tables) HasNearQuota() bool {
 // CheckQuotas returns EDQUOT if a quota leaves no space for growth in directory. Without that errno, awaitsAudit means that
 // the caller must ask again.
 func (t *Tables) CheckQuotas(directory uint64, growth Growth) (errno syscall.Errno, awaitsAudit bool) {
-	flags, awaitsAudit := t.FindQuotaFlags(directory, growth)
-	if flags&flagBytesReached != 0 || flags&flagInodesReached != 0 && growth.InodeCount > 0 {
-		return syscall.EDQUOT, false
+	if !t.HasQuotas() {
+		return 0, false
+	}
+	for ancestor := range t.listAncestors(directory) {
+		flags, isUncertain := t.findOwnFlags(ancestor, growth)
+		isRefused, awaitsCheck := t.checkQuotaState(ancestor, growth)
+		if isRefused || growth.isRefusedBy(flags) {
+			return syscall.EDQUOT, false
+		}
+		awaitsAudit = awaitsAudit || isUncertain || awaitsCheck
 	}
 	return 0, awaitsAudit
 }

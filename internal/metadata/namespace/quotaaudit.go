@@ -2,13 +2,14 @@ package namespace
 
 import (
 	"encoding/binary"
+	"sync"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // The sources of a total report at different times, so it can include an increase and lack an earlier decrease. An audit
 // finds a lower bound of the true usage at its start: the total of that instant, less every decrease that arrives until the
-// partitions below have passed on theirs. Only that bound refuses a mutation.
+// partitions below have passed on theirs. Only that bound refuses a mutation, from version 4 on only one that arrived before the start.
 //
 //	tableQuotaAudits: directory -> quotaAudit, as uvarints
 //
@@ -29,6 +30,8 @@ const (
 	auditHasRelease = 1 << iota
 	// auditIsInconclusive means that the last audit has met a decrease or has failed, so a mutation does not wait for another.
 	auditIsInconclusive
+	// auditHasFailed means that the last audit has failed, and has kept the former bound. It is set from version 4 on.
+	auditHasFailed
 )
 
 func decodeAudit(encoded []byte) (audit quotaAudit) {
@@ -63,9 +66,12 @@ func (t *Tables) releaseFromAudit(directory uint64, released Usage) {
 // confirmReachedFlags returns those of the flags of a total that are certain, and demands an audit if that can decide the others.
 func (t *Tables) confirmReachedFlags(directory uint64, quota Usage, growth Growth, flags uint32) (confirmedFlags uint32, awaitsAudit bool) {
 	audit, _ := t.getAudit(directory)
-	// An audit from before the request may lack a removal that its caller has seen, so it refuses only at a reached limit.
-	if audit.confirmedIndex <= growth.arrivalIndex {
+	// An audit from before the request may lack a removal that its caller has seen.
+	if isOutdated := audit.confirmedIndex <= growth.arrivalIndex; isOutdated && t.version < pb.CommandVersion_COMMAND_VERSION_4 {
 		growth.Usage = growth.limitTo(MinGrowth.Usage)
+	} else if isOutdated && (audit.flags&auditHasFailed == 0 || findReachedFlags(quota, audit.confirmed, growth.Usage) != 0) {
+		t.auditDemands.Store(directory, nil)
+		return 0, true
 	}
 	confirmedFlags = findReachedFlags(quota, audit.confirmed, growth.Usage)
 	if awaitsAudit = confirmedFlags != flags && audit.flags&auditIsInconclusive == 0; awaitsAudit {
@@ -87,7 +93,7 @@ func (t *Tables) settleAudits(settlement *pb.UsageSettlement, entryIndex uint64)
 	for _, directory := range settlement.FinishedAudits {
 		audit, _ := t.getAudit(directory)
 		if audit.confirmed, audit.confirmedIndex = audit.floor, audit.startIndex; audit.flags&auditHasRelease != 0 {
-			audit.flags |= auditIsInconclusive
+			audit.flags = auditHasRelease | auditIsInconclusive
 		} else {
 			audit.flags = 0
 		}
@@ -96,7 +102,9 @@ func (t *Tables) settleAudits(settlement *pb.UsageSettlement, entryIndex uint64)
 	}
 	for _, directory := range settlement.FailedAudits {
 		audit, _ := t.getAudit(directory)
-		audit.flags |= auditIsInconclusive
+		if audit.flags |= auditIsInconclusive; t.version >= pb.CommandVersion_COMMAND_VERSION_4 {
+			audit.flags, audit.confirmedIndex = audit.flags|auditHasFailed, audit.startIndex
+		}
 		t.putAudit(directory, audit)
 		t.auditDemands.Delete(directory)
 	}
@@ -105,11 +113,8 @@ func (t *Tables) settleAudits(settlement *pb.UsageSettlement, entryIndex uint64)
 // ListAuditWork returns the audits that checks have demanded, or nil. With includesEarlier, the settlement also repeats those whose
 // result may be outdated, and drops those of the quotas that are no longer reached.
 func (t *Tables) ListAuditWork(includesEarlier bool) *pb.UsageSettlement {
-	var started, dropped []uint64
-	t.auditDemands.Range(func(directory, _ any) bool {
-		started = append(started, directory.(uint64))
-		return true
-	})
+	var dropped []uint64
+	started := listDemands(&t.auditDemands)
 	if includesEarlier {
 		for key, value := range t.listRows(tableQuotaAudits) {
 			directory := decodeNumber(key)
@@ -126,6 +131,22 @@ func (t *Tables) ListAuditWork(includesEarlier bool) *pb.UsageSettlement {
 		return nil
 	}
 	return &pb.UsageSettlement{StartedAudits: started, DroppedAudits: dropped}
+}
+
+func listDemands(demands *sync.Map) (directories []uint64) {
+	for directory := range demands.Range {
+		directories = append(directories, directory.(uint64))
+	}
+	return directories
+}
+
+// DescribeFlush returns the reply to a flush that starts now.
+func (t *Tables) DescribeFlush() *pb.UsageReply {
+	reply := &pb.UsageReply{Sequence: t.usageSequence}
+	for key := range t.listRows(tableUsageSenders) {
+		reply.HighestSender = decodeNumber(key)
+	}
+	return reply
 }
 
 // GetReach returns the paths on which a decrease can be on its way to any of these directories.

@@ -20,7 +20,8 @@ func (p *Planner) planRestore() syscall.Errno {
 		return errno
 	}
 	target := inode.Reference{Number: removed.Inode, Type: inode.Type(removed.Type)}
-	if attributes, found := p.view.GetInode(target.Number); !found {
+	attributes, found := p.view.GetInode(target.Number)
+	if !found {
 		growth := p.getCreationGrowth(p.view.GetTrashedSize(target.Number))
 		errno = getFirstErrno(p.view.CheckRestorable(target.Number), p.view.CheckQuotas(unused.parentNumber, growth))
 	} else {
@@ -28,10 +29,14 @@ func (p *Planner) planRestore() syscall.Errno {
 			errnoUnless(!attributes.IsDirectory(), syscall.ENOENT), // A recovery has undone its deletion.
 			errnoUnless(attributes.LinkCount < inode.MaxLinkCount, syscall.EMLINK))
 	}
+	isVersion4 := operation.Version >= pb.CommandVersion_COMMAND_VERSION_4
+	if errno == 0 && isVersion4 && found && attributes.LinkCount == 0 { // A retained inode counts in no directory.
+		errno = p.view.CheckQuotas(unused.parentNumber, p.getCreationGrowth(attributes.Size))
+	}
 	if errno != 0 {
 		return errno
 	}
-	p.restoreInode(target, unused.parentNumber)
+	p.restoreInode(target, unused.parentNumber).LeavesTrash = isVersion4 && !found
 	p.setDentry(unused.parentNumber, unused.name, target).TrashSequence = removed.Sequence
 	touch := p.touchDirectory(unused.parentNumber, countSubdirectory(target.Type))
 	if touch.KeepsModifyTime = operation.KeepsDirectoryTime; operation.RestoresDirectoryTime {
@@ -41,9 +46,10 @@ func (p *Planner) planRestore() syscall.Errno {
 }
 
 // restoreInode gives an inode, which may be in the trash, the link of a name in parent.
-func (p *Planner) restoreInode(target inode.Reference, parent uint64) {
+func (p *Planner) restoreInode(target inode.Reference, parent uint64) *pb.Step {
 	relink := p.setParents(p.addStep(pb.StepKind_STEP_KIND_RELINK_INODE, target.Number), parent, 0)
 	if relink.RestoresInode, relink.LinkDelta = true, 1; target.Type == inode.TypeDirectory {
 		relink.Child, relink.LinkDelta = parent, emptyDirectoryLinkCount
 	}
+	return relink
 }

@@ -85,7 +85,7 @@ func (s *script) runDirective(t *testing.T, data *datadriven.TestData) string {
 
 func (s *script) settleUsage() string {
 	tables, owned := s.view.GetTables(), namespace.Range{Start: inode.Root, Limit: inode.MaxNumber}
-	changes := tables.ListUsageWork(owned, 0, 100).LocalChanges
+	changes := tables.ListUsageWork(owned, 0, 100, false).LocalChanges
 	tables.ApplyUsageSettlement(owned, &pb.UsageSettlement{LocalChanges: changes}, 0)
 	var senders []uint64
 	for _, change := range changes {

@@ -73,6 +73,10 @@ type Tables struct {
 	directChangeCount uint64
 	// auditDemands has the directories whose quotas a check could not decide. It is local to the replica.
 	auditDemands sync.Map
+	// checkDemands does the same for the directories whose stored quota flags were older than a mutation.
+	checkDemands sync.Map
+	// version is the highest that the log has reached. It is not stored with the tables.
+	version pb.CommandVersion
 	// trashRetentionSeconds is not stored.
 	trashRetentionSeconds uint64
 	// isWriting is set while the writer has excluded the readers, so that its reads may update caches.
@@ -100,6 +104,9 @@ func NewTables() *Tables {
 	}
 	return tables
 }
+
+// SetVersion follows each rise of the log's version.
+func (t *Tables) SetVersion(version pb.CommandVersion) { t.version = version }
 
 // Free releases the memory of the tables and leaves them without rows.
 func (t *Tables) Free() {

@@ -266,7 +266,7 @@ func (t *Tables) ApplyUsageSettlement(owned Range, settlement *pb.UsageSettlemen
 		}
 	}
 	for _, flags := range settlement.QuotaFlags {
-		t.setQuotaFlags(flags.Directory, flags.Flags)
+		t.setQuotaState(flags.Directory, quotaState{flags.Flags, flags.ByteLimit, flags.CheckedIndex})
 	}
 	t.advanceUsageScan(settlement)
 	for _, change := range settlement.LocalChanges {
@@ -278,7 +278,7 @@ func (t *Tables) ApplyUsageSettlement(owned Range, settlement *pb.UsageSettlemen
 		report.reach.Height = max(report.reach.Height, 1)
 		key := encodePair(change.Directory, change.FormerParent)
 		if t.deleteRow(tableUsageChanges, key[:]); change.FormerParent == 0 {
-			t.setQuotaFlags(change.Directory, 0) // Its local ancestors have them.
+			t.setQuotaState(change.Directory, quotaState{}) // Its local ancestors have them.
 		}
 		t.applyReport(owned, report)
 	}
@@ -293,8 +293,9 @@ type DueReport struct {
 	IsQuery bool
 	// HasMoved reports that the report is for the former parent of a directory that is not empty.
 	HasMoved bool
-	// Flags are those that the partition has stored for Change.Directory.
-	Flags uint32
+	// Flags and ByteLimit are those that the partition has stored for Change.Directory.
+	Flags     uint32
+	ByteLimit uint64
 }
 
 // UsageWork is a part of what a partition has to report.
@@ -321,8 +322,8 @@ func (t *Tables) HasUnreportedRelease() bool {
 	return false
 }
 
-// ListUsageWork returns the work for about limit directories from start on.
-func (t *Tables) ListUsageWork(owned Range, start uint64, limit int) (work UsageWork) {
+// ListUsageWork returns the work for about limit directories from start on. With isFlush, it withholds no decrease.
+func (t *Tables) ListUsageWork(owned Range, start uint64, limit int, isFlush bool) (work UsageWork) {
 	work.Sequence = t.usageSequence
 	addWork := func(directory, formerParent uint64, isQuery bool) {
 		change := &pb.UsageChange{Directory: directory, FormerParent: formerParent}
@@ -338,7 +339,8 @@ func (t *Tables) ListUsageWork(owned Range, start uint64, limit int) (work Usage
 			ReleasedBytes: released.Bytes, ReleasedInodeCount: released.InodeCount, Height: due.reach.Height, PartitionMask: due.reach.partitionMask,
 		}
 		hasMoved := formerParent != 0 && t.GetEncodedInode(directory) != nil && t.GetUsage(directory) != Usage{}
-		work.Reports = append(work.Reports, DueReport{change, report, isQuery, hasMoved, t.getQuotaFlags(directory)})
+		state := t.getQuotaState(directory)
+		work.Reports = append(work.Reports, DueReport{change, report, isQuery, hasMoved, state.flags, state.byteLimit})
 	}
 	var changes, reached btree.Cursor
 	key := encodeNumber(start)
@@ -363,7 +365,8 @@ func (t *Tables) ListUsageWork(owned Range, start uint64, limit int) (work Usage
 			}
 		}
 		// The former parent learns of a move first, so that a common ancestor does not count the directory twice.
-		if !hasMoved {
+		// A report from below may have brought it to a local new parent all the same.
+		if _, released := t.getUsageChange(directory, 0); !hasMoved || isFlush && released != (Usage{}) {
 			addWork(directory, 0, isReached && !isChanged)
 		}
 	}

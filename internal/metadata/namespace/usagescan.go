@@ -18,18 +18,58 @@ func (t *Tables) StartUsageScan() {
 	}
 }
 
+// NameCounter is the leader's count of the names that each inode has in the directory that the scan has reached. The zero value
+// is ready for use.
+type NameCounter struct {
+	// next is the key of the first dentry that counts lacks.
+	next      []byte
+	directory uint64
+	counts    map[uint64]uint32
+}
+
+// addName returns the count of the earlier names in the same directory for the inode of the cursor's dentry.
+func (c *NameCounter) addName(cursor *btree.Cursor) (earlierCount uint32) {
+	if directory := decodeNumber(cursor.Key()); directory != c.directory {
+		c.directory, c.counts = directory, map[uint64]uint32{}
+	}
+	number := inode.DecodeReference(cursor.Value()).Number
+	c.counts[number]++
+	return c.counts[number] - 1
+}
+
+// seek counts the earlier dentries of a directory again if start does not follow the last page, as after a failover.
+func (c *NameCounter) seek(dentries *btree.Tree, start []byte) {
+	if bytes.Equal(c.next, start) {
+		return
+	}
+	*c = NameCounter{}
+	var cursor btree.Cursor
+	for cursor.Seek(dentries, start[:min(len(start), numberSize)]); cursor.Valid() && bytes.Compare(cursor.Key(), start) < 0; cursor.Next() {
+		c.addName(&cursor)
+	}
+}
+
 // ListUsageClaims returns the next page of the scan as a settlement with all of its claims, or nil without a scan.
-func (t *Tables) ListUsageClaims(limit int) *pb.UsageSettlement {
+func (t *Tables) ListUsageClaims(limit int, counter *NameCounter) *pb.UsageSettlement {
 	if t.contents.GetUsageScan() == nil {
+		*counter = NameCounter{}
 		return nil
 	}
 	page := &pb.UsageSettlement{ScanStart: t.contents.UsageScan}
+	counter.seek(t.trees[tableDentries], page.ScanStart)
 	var cursor btree.Cursor
 	for cursor.Seek(t.trees[tableDentries], page.ScanStart); cursor.Valid() && len(page.Claims) < limit; cursor.Next() {
-		page.Claims = append(page.Claims, &pb.UsageClaim{Inode: inode.DecodeReference(cursor.Value()).Number, Directory: decodeNumber(cursor.Key())})
+		claim := &pb.UsageClaim{Inode: inode.DecodeReference(cursor.Value()).Number, Directory: decodeNumber(cursor.Key())}
+		if t.version >= pb.CommandVersion_COMMAND_VERSION_4 {
+			claim.EarlierNameCount = counter.addName(&cursor)
+		}
+		page.Claims = append(page.Claims, claim)
 	}
 	if cursor.Valid() {
 		page.NextScan = bytes.Clone(cursor.Key())
+		counter.next = page.NextScan
+	} else {
+		*counter = NameCounter{}
 	}
 	return page
 }
@@ -43,7 +83,10 @@ func (t *Tables) advanceUsageScan(settlement *pb.UsageSettlement) {
 	}
 }
 
-// forgetUsageReports removes all that other partitions and subdirectories have reported.
+// HasUsageScan reports whether the scan has pages left.
+func (t *Tables) HasUsageScan() bool { return t.contents.GetUsageScan() != nil }
+
+// forgetUsageReports removes all that other partitions and subdirectories have reported, and from version 4 on the charges.
 func (t *Tables) forgetUsageReports() {
 	var cursor btree.Cursor
 	for cursor.Seek(t.trees[tableUsageSources], nil); cursor.Valid(); cursor.Seek(t.trees[tableUsageSources], nil) {
@@ -51,7 +94,19 @@ func (t *Tables) forgetUsageReports() {
 		t.deleteRow(tableUsageSources, key[:])
 		t.replaceUsage(decodeNumber(key[:]), usage, Usage{}, usage, Reach{})
 	}
-	for cursor.Seek(t.trees[tableUsageSenders], nil); cursor.Valid(); cursor.Seek(t.trees[tableUsageSenders], nil) {
-		t.deleteRow(tableUsageSenders, bytes.Clone(cursor.Key()))
+	t.deleteRows(tableUsageSenders)
+	if t.version < pb.CommandVersion_COMMAND_VERSION_4 {
+		return
 	}
+	// A claim may be older than a rename, so it corrects no charge. The scan has to find the inodes without one.
+	t.deleteRows(tableCharges)
+	t.deleteRows(tableExtraLinks)
+	for key := range t.listRows(tableUsage) {
+		t.markUsageChange(decodeNumber(key), 0, maxUsage)
+	}
+	t.deleteRows(tableUsage)
+	t.deleteRows(tableQuotaAudits)
 }
+
+// deleteRows empties a table from which nothing derives: it counts toward no size, and no snapshot has it.
+func (t *Tables) deleteRows(table int) { t.trees[table].Free() }

@@ -103,6 +103,7 @@ func (a *Applier) applyDecoded(p *Partition, entry Entry) (outcome Outcome, err 
 		command.Kind = inferKind(command)
 	} else if command.Version > p.version {
 		p.version = command.Version
+		p.tables.SetVersion(p.version)
 		p.tables.EnableExtents()
 		p.nameFilters, p.withheldKeys, p.withheldAges = nil, nil, nil // Every lease has ended.
 	}
@@ -296,13 +297,14 @@ func (a *Applier) planAndApply(p *Partition, entry Entry, operation namespace.Op
 	if !p.admitDentries(&a.command, planner.Steps) {
 		return Outcome{Result: namespace.Result{Errno: syscall.ENOSPC}}
 	}
-	if namespace.FindCreation(planner.Steps) != nil {
-		if !p.HasNumbers() || p.GetState() == pb.PartitionState_PARTITION_STATE_FULL && !a.command.ExceedSizeLimit {
-			return Outcome{Disposition: NeedsTransaction}
-		}
-		if p.checkGrant(planner.Steps) != Done {
-			return Outcome{Disposition: NeedsGrant}
-		}
+	isCreation := namespace.FindCreation(planner.Steps) != nil
+	if isCreation && (!p.HasNumbers() || p.GetState() == pb.PartitionState_PARTITION_STATE_FULL && !a.command.ExceedSizeLimit) {
+		return Outcome{Disposition: NeedsTransaction}
+	}
+	if p.checkGrant(planner.Steps) != Done {
+		return Outcome{Disposition: NeedsGrant}
+	}
+	if isCreation {
 		planner.SetNewInode(p.allocateInode(entry, &a.command))
 	}
 	result := planner.Result

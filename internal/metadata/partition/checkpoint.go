@@ -159,6 +159,7 @@ func Read(reader io.Reader) (*Partition, error) {
 	if p.tables, err = namespace.ReadTables(reader, state.Contents); err != nil {
 		return nil, err
 	}
+	p.tables.SetVersion(p.version)
 	p.configureTables()
 	p.tables.SetSnapshots(state.Snapshots)
 	return p, nil

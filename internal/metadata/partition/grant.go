@@ -12,9 +12,14 @@ type grantUsage struct {
 	attemptCount uint64
 }
 
+// countsTowardQuota reports whether step adds an inode that the inode quota must admit.
+func countsTowardQuota(step *pb.Step) bool {
+	return step.Kind == pb.StepKind_STEP_KIND_CREATE_INODE && !step.IgnoresQuota || step.LeavesTrash
+}
+
 func countCreations(steps []*pb.Step) (count uint64) {
 	for _, step := range steps {
-		if step.Kind == pb.StepKind_STEP_KIND_CREATE_INODE && !step.IgnoresQuota {
+		if countsTowardQuota(step) {
 			count++
 		}
 	}

@@ -23,9 +23,7 @@ func (p *Partition) InodeCount() uint64 { return p.tables.InodeCount() }
 
 // checkGrowth returns the errno with which the limits refuse the steps of a command, or zero.
 func (p *Partition) checkGrowth(command *pb.PartitionCommand, steps []*pb.Step) syscall.Errno {
-	if p.IsOverQuota() && slices.ContainsFunc(steps, func(step *pb.Step) bool {
-		return step.Kind == pb.StepKind_STEP_KIND_CREATE_INODE && !step.IgnoresQuota
-	}) {
+	if p.IsOverQuota() && slices.ContainsFunc(steps, countsTowardQuota) {
 		return syscall.EDQUOT
 	}
 	if !command.IsMemoryExhausted {

@@ -108,7 +108,10 @@ func (p *Partition) allocateInodes(entry Entry, command *pb.PartitionCommand) Di
 		}
 	}
 	switch {
+	case len(creations) == 0 && p.IsOverQuota() && countCreations(prepare.Steps) > 0:
+		return Outdated // No other partition can take a restore, whose next fetch gives EDQUOT.
 	case len(creations) == 0:
+		return p.checkGrant(prepare.Steps)
 	case !p.HasNumbers() || p.GetState() != pb.PartitionState_PARTITION_STATE_OPEN && !prepare.ExceedSizeLimit:
 		return NotOpen
 	case p.nextInode+uint64(len(creations)) > p.assignment.GetAllocationLimit():

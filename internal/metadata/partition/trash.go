@@ -55,10 +55,10 @@ func (v *View) GetTrashedSize(number uint64) uint64 {
 	return 0
 }
 
-// CheckRestorable implements namespace.View.
+// CheckRestorable implements namespace.View. From version 4 on, the inode quota admits the steps, as those of a create.
 func (v *View) CheckRestorable(number uint64) syscall.Errno {
 	errno := v.partition.tables.CheckRestorable(number)
-	if errno == 0 && v.partition.IsOverQuota() {
+	if errno == 0 && v.partition.version < pb.CommandVersion_COMMAND_VERSION_4 && v.partition.IsOverQuota() {
 		return syscall.EDQUOT
 	}
 	return errno

@@ -76,6 +76,10 @@ func (p *Partition) applyQuotaChange(operation namespace.Operation) Outcome {
 // CheckQuotas implements namespace.View. An audit delays the mutation as an intent does.
 func (v *View) CheckQuotas(directory uint64, growth namespace.Growth) syscall.Errno {
 	errno, awaitsAudit := v.partition.tables.CheckQuotas(directory, growth)
+	// An acknowledged removal or move may still be an intent.
+	if p := v.partition; errno != 0 && p.version >= pb.CommandVersion_COMMAND_VERSION_4 && p.HasPendingRelink(growth.GetArrivalIndex()) {
+		errno, awaitsAudit = 0, true
+	}
 	if awaitsAudit && v.Disposition == Done {
 		v.Disposition = Locked
 	}

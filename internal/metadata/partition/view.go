@@ -74,7 +74,7 @@ func (v *View) Fetch(key *pb.LeaseKey, fetched *pb.Fetched) Disposition {
 		// A pending entry makes this stale, which the transaction finds out when it checks the emptiness.
 		fetched.HasEntries = attributes.IsDirectory() && !v.partition.tables.IsEmpty(key.Parent)
 	} else {
-		fetched.RestoreErrno = uint32(v.CheckRestorable(key.Parent))
+		fetched.RestoreErrno, fetched.TrashedSize = uint32(v.partition.tables.CheckRestorable(key.Parent)), v.GetTrashedSize(key.Parent)
 	}
 	return v.Disposition
 }

@@ -57,6 +57,9 @@ type Replica interface {
 	// GetApplySignal returns a channel that is closed when the next entry has applied.
 	GetApplySignal() <-chan struct{}
 	WaitReadBarrier(ctx context.Context) error
+	// StartQuotaWork starts the audits and checks that mutations have demanded. It returns a channel that is closed when the next
+	// one ends, or nil if none is demanded.
+	StartQuotaWork() <-chan struct{}
 	// Commit proposes commands in order, waits until they have applied or failed, and returns the outcome of the last.
 	Commit(commands ...*pb.PartitionCommand) (partition.Outcome, error)
 	// CompleteProposals delivers the final outcomes of submitted mutations.

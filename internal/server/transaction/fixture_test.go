@@ -181,6 +181,8 @@ func (r *testReplica) GetServingTerm() uint64 {
 	return r.entry.Term
 }
 
+func (r *testReplica) StartQuotaWork() <-chan struct{} { return nil }
+
 func (r *testReplica) GetApplySignal() <-chan struct{} {
 	r.stateMutex.RLock()
 	defer r.stateMutex.RUnlock()

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -93,6 +94,8 @@ func getAttemptError(outcome *partition.Outcome) error {
 func (x *Executor) runAlone(p *plan, cause error) {
 	p.ticket = x.queues.takeTicket(getMutationID(p.Command.Session), p.priority)
 	p.priority = p.ticket.priority
+	p.ticket.arrivalIndex = cmp.Or(p.ticket.arrivalIndex, p.Command.Mutation.ArrivalIndex)
+	p.Command.Mutation.ArrivalIndex = p.ticket.arrivalIndex
 	if isConflict(cause) || !p.isLocal && x.isContended(p.Command.Mutation) {
 		p.prefetched = prefetchedReads{} // The older mutation changes them.
 		x.claimKeys(p)
@@ -141,6 +144,8 @@ func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome,
 			return outcome, err
 		case errors.Is(err, errRefused) || errors.Is(err, errNeedsRevocation):
 			continue
+		case errors.Is(err, errLocked) && p.ticket.arrivalIndex != 0 && x.waitForQuotaWork(ctx):
+			continue
 		case errors.Is(err, errLocked) && lockCount < maxImmediateRetries:
 			lockCount++
 			waitForSignal(ctx, applied, unlockPollInterval)
@@ -156,6 +161,15 @@ func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome,
 		}
 		backoff = min(2*backoff, maxConflictBackoff)
 	}
+}
+
+// waitForQuotaWork reports false if no mutation of the partition waits for an audit or a check.
+func (x *Executor) waitForQuotaWork(ctx context.Context) bool {
+	ended := x.replica.StartQuotaWork()
+	if ended != nil {
+		waitForSignal(ctx, ended, maxConflictBackoff)
+	}
+	return ended != nil
 }
 
 // attempt plans a mutation, and commits it locally or as the first member of a transaction.

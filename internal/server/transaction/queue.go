@@ -71,6 +71,8 @@ func getMutationID(session *pb.Session) operationID {
 type ticket struct {
 	id       operationID
 	priority priority
+	// arrivalIndex is the first pb.Mutation.ArrivalIndex of the operation, so that a retry can use the audit that it has waited for.
+	arrivalIndex uint64
 	// deadline ends the waits of this request. waitStart is when the current wait began, possibly in an earlier request.
 	deadline, waitStart time.Time
 	// keys is nil without a claim. The owner changes it under the table's mutex.
@@ -126,7 +128,7 @@ func (t *queueTable) takeTicket(id operationID, initial priority) *ticket {
 	taken := &ticket{id: id, priority: initial, deadline: time.Now().Add(maxTurnWait)}
 	if previous := t.retained[id]; previous != nil {
 		delete(t.retained, id)
-		taken.priority, taken.waitStart = previous.priority, previous.waitStart
+		taken.priority, taken.waitStart, taken.arrivalIndex = previous.priority, previous.waitStart, previous.arrivalIndex
 		t.dequeue(previous)
 		t.enqueue(taken, previous.keys)
 	}

@@ -103,7 +103,7 @@ func (v *recordingView) fetchRemote(number uint64, name []byte) *pb.Fetched {
 	}
 	return v.recordRemoteRead(key, &pb.Fetched{
 		Attributes: response.Attributes, HasEntries: response.HasMore, Inode: response.Inode, Type: response.Type, Generation: response.Generation,
-		RestoreErrno: response.RestoreErrno,
+		RestoreErrno: response.RestoreErrno, TrashedSize: response.TrashedSize,
 	})
 }
 
@@ -201,6 +201,9 @@ func (v *recordingView) CheckRestorable(number uint64) (errno syscall.Errno) {
 }
 
 func (v *recordingView) GetTrashedSize(number uint64) (size uint64) {
+	if remote := v.recordInode(number).remote; remote != nil {
+		return remote.TrashedSize
+	}
 	v.readLocal(func(view *partition.View) { size = view.GetTrashedSize(number) })
 	return size
 }
