@@ -663,7 +663,9 @@ type TransactionRequest struct {
 	// From a follower of the same partition. Returns read_index. Cluster version 3.
 	ReadIndex *ReadIndexRequest `protobuf:"bytes,45,opt,name=read_index,json=readIndex,proto3" json:"read_index,omitempty"`
 	// From the server of one of the partition's own replicas. Cluster version 4.
-	TrashPurge    *TrashPurge `protobuf:"bytes,146,opt,name=trash_purge,json=trashPurge,proto3" json:"trash_purge,omitempty"`
+	TrashPurge *TrashPurge `protobuf:"bytes,146,opt,name=trash_purge,json=trashPurge,proto3" json:"trash_purge,omitempty"`
+	// Commits nothing. A server of an earlier release answers STATUS_INVALID.
+	Claim         *KeyClaim `protobuf:"bytes,160,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -782,6 +784,69 @@ func (x *TransactionRequest) GetTrashPurge() *TrashPurge {
 	return nil
 }
 
+func (x *TransactionRequest) GetClaim() *KeyClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+// KeyClaim queues a transaction that holds no intent for the keys of its next prepare. The status is STATUS_OK once no older
+// operation claims them and no intent locks them, and STATUS_CONFLICT if the request's wait ends first.
+type KeyClaim struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Has the steps and the priority. Without steps, the claim is released.
+	Prepare *Prepare `protobuf:"bytes,1,opt,name=prepare,proto3" json:"prepare,omitempty"`
+	// For how many nanoseconds younger operations wait for the transaction's next request.
+	Duration      int64 `protobuf:"varint,2,opt,name=duration,proto3" json:"duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyClaim) Reset() {
+	*x = KeyClaim{}
+	mi := &file_transaction_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyClaim) ProtoMessage() {}
+
+func (x *KeyClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_transaction_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyClaim.ProtoReflect.Descriptor instead.
+func (*KeyClaim) Descriptor() ([]byte, []int) {
+	return file_transaction_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *KeyClaim) GetPrepare() *Prepare {
+	if x != nil {
+		return x.Prepare
+	}
+	return nil
+}
+
+func (x *KeyClaim) GetDuration() int64 {
+	if x != nil {
+		return x.Duration
+	}
+	return 0
+}
+
 // TrashPurge asks a leader to purge the oldest trash, because it exceeds the budget of the sender's server.
 type TrashPurge struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -795,7 +860,7 @@ type TrashPurge struct {
 
 func (x *TrashPurge) Reset() {
 	*x = TrashPurge{}
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +872,7 @@ func (x *TrashPurge) String() string {
 func (*TrashPurge) ProtoMessage() {}
 
 func (x *TrashPurge) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[6]
+	mi := &file_transaction_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +885,7 @@ func (x *TrashPurge) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashPurge.ProtoReflect.Descriptor instead.
 func (*TrashPurge) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{6}
+	return file_transaction_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *TrashPurge) GetTerm() uint64 {
@@ -852,7 +917,7 @@ type ReadIndexRequest struct {
 
 func (x *ReadIndexRequest) Reset() {
 	*x = ReadIndexRequest{}
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +929,7 @@ func (x *ReadIndexRequest) String() string {
 func (*ReadIndexRequest) ProtoMessage() {}
 
 func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[7]
+	mi := &file_transaction_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +942,7 @@ func (x *ReadIndexRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexRequest.ProtoReflect.Descriptor instead.
 func (*ReadIndexRequest) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{7}
+	return file_transaction_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReadIndexRequest) GetReplicaId() uint64 {
@@ -921,7 +986,7 @@ type ReadIndexReply struct {
 
 func (x *ReadIndexReply) Reset() {
 	*x = ReadIndexReply{}
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +998,7 @@ func (x *ReadIndexReply) String() string {
 func (*ReadIndexReply) ProtoMessage() {}
 
 func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[8]
+	mi := &file_transaction_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1011,7 @@ func (x *ReadIndexReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadIndexReply.ProtoReflect.Descriptor instead.
 func (*ReadIndexReply) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{8}
+	return file_transaction_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReadIndexReply) GetIndex() uint64 {
@@ -982,7 +1047,7 @@ type PathVerdict struct {
 
 func (x *PathVerdict) Reset() {
 	*x = PathVerdict{}
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1059,7 @@ func (x *PathVerdict) String() string {
 func (*PathVerdict) ProtoMessage() {}
 
 func (x *PathVerdict) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[9]
+	mi := &file_transaction_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1072,7 @@ func (x *PathVerdict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PathVerdict.ProtoReflect.Descriptor instead.
 func (*PathVerdict) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{9}
+	return file_transaction_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PathVerdict) GetCheckedIndex() uint64 {
@@ -1035,7 +1100,7 @@ type ReadShare struct {
 
 func (x *ReadShare) Reset() {
 	*x = ReadShare{}
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1047,7 +1112,7 @@ func (x *ReadShare) String() string {
 func (*ReadShare) ProtoMessage() {}
 
 func (x *ReadShare) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[10]
+	mi := &file_transaction_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1060,7 +1125,7 @@ func (x *ReadShare) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShare.ProtoReflect.Descriptor instead.
 func (*ReadShare) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{10}
+	return file_transaction_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadShare) GetReplicaId() uint64 {
@@ -1100,7 +1165,7 @@ type Fetched struct {
 
 func (x *Fetched) Reset() {
 	*x = Fetched{}
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1112,7 +1177,7 @@ func (x *Fetched) String() string {
 func (*Fetched) ProtoMessage() {}
 
 func (x *Fetched) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[11]
+	mi := &file_transaction_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1125,7 +1190,7 @@ func (x *Fetched) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fetched.ProtoReflect.Descriptor instead.
 func (*Fetched) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{11}
+	return file_transaction_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Fetched) GetAttributes() []byte {
@@ -1201,7 +1266,7 @@ type Session struct {
 
 func (x *Session) Reset() {
 	*x = Session{}
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1278,7 @@ func (x *Session) String() string {
 func (*Session) ProtoMessage() {}
 
 func (x *Session) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[12]
+	mi := &file_transaction_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1291,7 @@ func (x *Session) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Session.ProtoReflect.Descriptor instead.
 func (*Session) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{12}
+	return file_transaction_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Session) GetClientId() uint64 {
@@ -1279,7 +1344,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1356,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[13]
+	mi := &file_transaction_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1369,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{13}
+	return file_transaction_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Result) GetErrno() uint32 {
@@ -1359,7 +1424,7 @@ type Decision struct {
 
 func (x *Decision) Reset() {
 	*x = Decision{}
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1436,7 @@ func (x *Decision) String() string {
 func (*Decision) ProtoMessage() {}
 
 func (x *Decision) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[14]
+	mi := &file_transaction_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1449,7 @@ func (x *Decision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decision.ProtoReflect.Descriptor instead.
 func (*Decision) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{14}
+	return file_transaction_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Decision) GetId() *TransactionID {
@@ -1440,7 +1505,7 @@ type BatchedResult struct {
 
 func (x *BatchedResult) Reset() {
 	*x = BatchedResult{}
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1517,7 @@ func (x *BatchedResult) String() string {
 func (*BatchedResult) ProtoMessage() {}
 
 func (x *BatchedResult) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[15]
+	mi := &file_transaction_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1530,7 @@ func (x *BatchedResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchedResult.ProtoReflect.Descriptor instead.
 func (*BatchedResult) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{15}
+	return file_transaction_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BatchedResult) GetSession() *Session {
@@ -1493,7 +1558,7 @@ type Revoked struct {
 
 func (x *Revoked) Reset() {
 	*x = Revoked{}
-	mi := &file_transaction_proto_msgTypes[16]
+	mi := &file_transaction_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1570,7 @@ func (x *Revoked) String() string {
 func (*Revoked) ProtoMessage() {}
 
 func (x *Revoked) ProtoReflect() protoreflect.Message {
-	mi := &file_transaction_proto_msgTypes[16]
+	mi := &file_transaction_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1583,7 @@ func (x *Revoked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revoked.ProtoReflect.Descriptor instead.
 func (*Revoked) Descriptor() ([]byte, []int) {
-	return file_transaction_proto_rawDescGZIP(), []int{16}
+	return file_transaction_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Revoked) GetTerm() uint64 {
@@ -1595,7 +1660,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\x16committed_intent_index\x18\x02 \x01(\x04R\x14committedIntentIndex\"S\n" +
 	"\vParticipant\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12!\n" +
-	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\xad\x04\n" +
+	"\fintent_index\x18\x02 \x01(\x04R\vintentIndex\"\xd7\x04\n" +
 	"\x12TransactionRequest\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12*\n" +
 	"\aresolve\x18\x02 \x01(\v2\x10.rangefs.ResolveR\aresolve\x12,\n" +
@@ -1610,7 +1675,11 @@ const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"read_index\x18- \x01(\v2\x19.rangefs.ReadIndexRequestR\treadIndex\x125\n" +
 	"\vtrash_purge\x18\x92\x01 \x01(\v2\x13.rangefs.TrashPurgeR\n" +
-	"trashPurge\"<\n" +
+	"trashPurge\x12(\n" +
+	"\x05claim\x18\xa0\x01 \x01(\v2\x11.rangefs.KeyClaimR\x05claim\"R\n" +
+	"\bKeyClaim\x12*\n" +
+	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12\x1a\n" +
+	"\bduration\x18\x02 \x01(\x03R\bduration\"<\n" +
 	"\n" +
 	"TrashPurge\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x1a\n" +
@@ -1704,7 +1773,7 @@ func file_transaction_proto_rawDescGZIP() []byte {
 }
 
 var file_transaction_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_transaction_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_transaction_proto_goTypes = []any{
 	(StepKind)(0),              // 0: rangefs.StepKind
 	(*Step)(nil),               // 1: rangefs.Step
@@ -1713,55 +1782,58 @@ var file_transaction_proto_goTypes = []any{
 	(*Resolve)(nil),            // 4: rangefs.Resolve
 	(*Participant)(nil),        // 5: rangefs.Participant
 	(*TransactionRequest)(nil), // 6: rangefs.TransactionRequest
-	(*TrashPurge)(nil),         // 7: rangefs.TrashPurge
-	(*ReadIndexRequest)(nil),   // 8: rangefs.ReadIndexRequest
-	(*ReadIndexReply)(nil),     // 9: rangefs.ReadIndexReply
-	(*PathVerdict)(nil),        // 10: rangefs.PathVerdict
-	(*ReadShare)(nil),          // 11: rangefs.ReadShare
-	(*Fetched)(nil),            // 12: rangefs.Fetched
-	(*Session)(nil),            // 13: rangefs.Session
-	(*Result)(nil),             // 14: rangefs.Result
-	(*Decision)(nil),           // 15: rangefs.Decision
-	(*BatchedResult)(nil),      // 16: rangefs.BatchedResult
-	(*Revoked)(nil),            // 17: rangefs.Revoked
-	(*ExtentChange)(nil),       // 18: rangefs.ExtentChange
-	(*LeaseKey)(nil),           // 19: rangefs.LeaseKey
-	(*EdgeRequest)(nil),        // 20: rangefs.EdgeRequest
-	(*UsageRequest)(nil),       // 21: rangefs.UsageRequest
-	(*ContentsView)(nil),       // 22: rangefs.ContentsView
+	(*KeyClaim)(nil),           // 7: rangefs.KeyClaim
+	(*TrashPurge)(nil),         // 8: rangefs.TrashPurge
+	(*ReadIndexRequest)(nil),   // 9: rangefs.ReadIndexRequest
+	(*ReadIndexReply)(nil),     // 10: rangefs.ReadIndexReply
+	(*PathVerdict)(nil),        // 11: rangefs.PathVerdict
+	(*ReadShare)(nil),          // 12: rangefs.ReadShare
+	(*Fetched)(nil),            // 13: rangefs.Fetched
+	(*Session)(nil),            // 14: rangefs.Session
+	(*Result)(nil),             // 15: rangefs.Result
+	(*Decision)(nil),           // 16: rangefs.Decision
+	(*BatchedResult)(nil),      // 17: rangefs.BatchedResult
+	(*Revoked)(nil),            // 18: rangefs.Revoked
+	(*ExtentChange)(nil),       // 19: rangefs.ExtentChange
+	(*LeaseKey)(nil),           // 20: rangefs.LeaseKey
+	(*EdgeRequest)(nil),        // 21: rangefs.EdgeRequest
+	(*UsageRequest)(nil),       // 22: rangefs.UsageRequest
+	(*ContentsView)(nil),       // 23: rangefs.ContentsView
 }
 var file_transaction_proto_depIdxs = []int32{
 	0,  // 0: rangefs.Step.kind:type_name -> rangefs.StepKind
-	18, // 1: rangefs.Step.extent_change:type_name -> rangefs.ExtentChange
+	19, // 1: rangefs.Step.extent_change:type_name -> rangefs.ExtentChange
 	2,  // 2: rangefs.Prepare.id:type_name -> rangefs.TransactionID
 	1,  // 3: rangefs.Prepare.steps:type_name -> rangefs.Step
 	2,  // 4: rangefs.Resolve.id:type_name -> rangefs.TransactionID
 	3,  // 5: rangefs.TransactionRequest.prepare:type_name -> rangefs.Prepare
 	4,  // 6: rangefs.TransactionRequest.resolve:type_name -> rangefs.Resolve
 	2,  // 7: rangefs.TransactionRequest.query:type_name -> rangefs.TransactionID
-	19, // 8: rangefs.TransactionRequest.fetch:type_name -> rangefs.LeaseKey
-	19, // 9: rangefs.TransactionRequest.fetches:type_name -> rangefs.LeaseKey
+	20, // 8: rangefs.TransactionRequest.fetch:type_name -> rangefs.LeaseKey
+	20, // 9: rangefs.TransactionRequest.fetches:type_name -> rangefs.LeaseKey
 	4,  // 10: rangefs.TransactionRequest.earlier_resolve:type_name -> rangefs.Resolve
-	20, // 11: rangefs.TransactionRequest.edges:type_name -> rangefs.EdgeRequest
-	21, // 12: rangefs.TransactionRequest.usage:type_name -> rangefs.UsageRequest
-	8,  // 13: rangefs.TransactionRequest.read_index:type_name -> rangefs.ReadIndexRequest
-	7,  // 14: rangefs.TransactionRequest.trash_purge:type_name -> rangefs.TrashPurge
-	10, // 15: rangefs.ReadIndexReply.paths:type_name -> rangefs.PathVerdict
-	11, // 16: rangefs.ReadIndexReply.shares:type_name -> rangefs.ReadShare
-	22, // 17: rangefs.Result.contents:type_name -> rangefs.ContentsView
-	2,  // 18: rangefs.Decision.id:type_name -> rangefs.TransactionID
-	1,  // 19: rangefs.Decision.steps:type_name -> rangefs.Step
-	5,  // 20: rangefs.Decision.participants:type_name -> rangefs.Participant
-	14, // 21: rangefs.Decision.result:type_name -> rangefs.Result
-	16, // 22: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
-	13, // 23: rangefs.BatchedResult.session:type_name -> rangefs.Session
-	14, // 24: rangefs.BatchedResult.result:type_name -> rangefs.Result
-	19, // 25: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	21, // 11: rangefs.TransactionRequest.edges:type_name -> rangefs.EdgeRequest
+	22, // 12: rangefs.TransactionRequest.usage:type_name -> rangefs.UsageRequest
+	9,  // 13: rangefs.TransactionRequest.read_index:type_name -> rangefs.ReadIndexRequest
+	8,  // 14: rangefs.TransactionRequest.trash_purge:type_name -> rangefs.TrashPurge
+	7,  // 15: rangefs.TransactionRequest.claim:type_name -> rangefs.KeyClaim
+	3,  // 16: rangefs.KeyClaim.prepare:type_name -> rangefs.Prepare
+	11, // 17: rangefs.ReadIndexReply.paths:type_name -> rangefs.PathVerdict
+	12, // 18: rangefs.ReadIndexReply.shares:type_name -> rangefs.ReadShare
+	23, // 19: rangefs.Result.contents:type_name -> rangefs.ContentsView
+	2,  // 20: rangefs.Decision.id:type_name -> rangefs.TransactionID
+	1,  // 21: rangefs.Decision.steps:type_name -> rangefs.Step
+	5,  // 22: rangefs.Decision.participants:type_name -> rangefs.Participant
+	15, // 23: rangefs.Decision.result:type_name -> rangefs.Result
+	17, // 24: rangefs.Decision.batched_results:type_name -> rangefs.BatchedResult
+	14, // 25: rangefs.BatchedResult.session:type_name -> rangefs.Session
+	15, // 26: rangefs.BatchedResult.result:type_name -> rangefs.Result
+	20, // 27: rangefs.Revoked.keys:type_name -> rangefs.LeaseKey
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_transaction_proto_init() }
@@ -1780,7 +1852,7 @@ func file_transaction_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_transaction_proto_rawDesc), len(file_transaction_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
