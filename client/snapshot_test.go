@@ -15,6 +15,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/snapshots"
 )
@@ -145,6 +146,22 @@ func TestSnapshotKeepsAnACL(t *testing.T) {
 		first := f.openSnapshot(u, "first")
 		require.NoError(t, getError(first.WithCredentials(client.Credentials{UID: 7, GID: 7}).ReadDir(f.ctx, "shot")))
 		require.ErrorIs(t, getError(first.WithCredentials(client.Credentials{UID: 8, GID: 8}).ReadDir(f.ctx, "shot")), syscall.EACCES)
+	})
+}
+
+// The creation's last request arrives after the first request of a deletion.
+func TestSnapshotIsNotPublishedOnceItsDeletionHasBegun(t *testing.T) {
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		require.NoError(t, f.createSnapshot("first"))
+		control := &pb.SnapshotControl{Id: f.openSnapshot(u, "first").SnapshotID(), State: pb.SnapshotState_SNAPSHOT_STATE_CONFIRMED}
+		require.NoError(t, u.ControlSnapshot(f.ctx, client.RootInode, control))
+		control.State = pb.SnapshotState_SNAPSHOT_STATE_PUBLISHED
+		require.ErrorIs(t, u.ControlSnapshot(f.ctx, client.RootInode, control), syscall.ENOENT)
+		listed, err := u.ListSnapshots(f.ctx)
+		require.NoError(t, err)
+		require.False(t, listed[0].IsComplete)
+		require.NoError(t, u.DeleteSnapshot(f.ctx, "first"))
 	})
 }
 

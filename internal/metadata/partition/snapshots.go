@@ -88,8 +88,14 @@ func (p *Partition) controlSnapshot(operation namespace.Operation) syscall.Errno
 			return 0
 		}
 		return syscall.ENOENT
+	case snapshots[index].IsBeingDeleted && state == pb.SnapshotState_SNAPSHOT_STATE_PUBLISHED:
+		return syscall.ENOENT
 	case snapshots[index].State != statePending || state == stateDeleted:
-		p.editSnapshot(index).State = state
+		snapshot := p.editSnapshot(index)
+		// A deletion begins with a confirmation that has no name.
+		if snapshot.State = state; state == stateConfirmed && len(control.Name) == 0 && p.version >= pb.CommandVersion_COMMAND_VERSION_4 {
+			snapshot.IsBeingDeleted = true
+		}
 		return 0
 	case state != stateConfirmed || len(control.Name) == 0:
 		return syscall.EINVAL
