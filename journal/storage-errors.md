@@ -32,6 +32,7 @@ A proxy that buffers whole requests hides progress from TCP as well. So each exp
 ## Costs
 
 - A permanent error, such as a revoked permission, blocks `fsync` and `close` until it is mended, where they gave `EIO`. Once 256 MiB are buffered, it blocks every `write` of the mount.
+- The first version made `rangefs sync` wait silently for ever. Its source remains, so it now gives up after `--timeout`.
 - After SIGTERM, a mount waits for up to a minute of an outage before it reports its loss.
 - After a long silence of a server that still acknowledges bytes, an upload of 8 MiB can take 13 minutes to notice the recovery. A reset or a reply ends that at once.
 - A failed attempt is followed by a deletion of its key, so that a store which loses only its replies does not fill up.

@@ -105,7 +105,7 @@ func (s *session) openSyncLocation(ctx context.Context, argument string, config 
 	if err != nil {
 		return nil, nil, err
 	}
-	contentsConfig := contents.Config{Store: store, IsReadOnly: config.IsReadOnly}
+	contentsConfig := contents.Config{Store: treesync.LimitOutage(store, s.timeout), IsReadOnly: config.IsReadOnly}
 	if store == nil {
 		contentsConfig.Store = object.NewMemory()
 	}
