@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -183,6 +184,27 @@ func TestEachOfTwoRestoresOnSlowDisksGivesTheWholeTree(t *testing.T) {
 			require.Len(t, f.describeTree(u, "shot"), nameCount, round)
 			running.Wait()
 			interrupt()
+		}
+	})
+}
+
+func TestTrashEntryIsRestoredOnce(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 4}, func(t *testing.T, f *fixture) {
+		u, other := f.open(client.Config{}), f.open(client.Config{})
+		for round := range 100 {
+			// The move leaves most inodes in another partition than their directory.
+			source := fmt.Sprint("source", round)
+			f.createAll(u.FileSystem, source+"/", source+"/file")
+			require.NoError(t, u.Rename(f.ctx, source+"/file", "file"))
+			require.NoError(t, u.Unlink(f.ctx, "file"))
+			listing, err := u.ListTrash(f.ctx, "file", 0)
+			require.NoError(t, err)
+			entry, results := listing.Entries[0], make(chan error)
+			go func() { results <- other.RestoreTrashEntry(f.ctx, entry, source+"-first") }()
+			time.Sleep(time.Duration(round) * 10 * time.Microsecond)
+			second, first := u.RestoreTrashEntry(f.ctx, entry, source+"-second"), <-results
+			require.NotEqual(t, first == nil, second == nil, "round %d: %v, %v", round, first, second)
+			require.ErrorIs(t, cmp.Or(first, second), syscall.ENOENT)
 		}
 	})
 }

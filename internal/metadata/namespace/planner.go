@@ -13,7 +13,7 @@ type View interface {
 	GetInode(number uint64) (attributes inode.Attributes, found bool)
 	GetDentry(parent uint64, name []byte) inode.Reference
 	IsEmpty(directory uint64) bool
-	// GetTrashEntry returns an entry of a directory of the mutation's own partition, or nil. Entries are immutable.
+	// GetTrashEntry returns an entry of a directory of the mutation's own partition, or nil. The step that restores it checks it.
 	GetTrashEntry(directory, sequence uint64) *pb.TrashEntry
 	// CheckRestorable returns why an inode that GetInode has not found cannot be taken from the trash, or zero.
 	CheckRestorable(number uint64) syscall.Errno

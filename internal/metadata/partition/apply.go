@@ -340,7 +340,7 @@ func (p *Partition) checkPreconditions(steps []*pb.Step) Disposition {
 			return Redirect
 		case p.locks.conflictsWith(step):
 			return Locked
-		case !p.tables.Check(step):
+		case !p.tables.Check(step) || step.TrashSequence != 0 && p.isRestoreOutdated(step):
 			return Outdated
 		}
 	}

@@ -33,6 +33,11 @@ func (p *Partition) isAbandoned(number, clientID uint64) bool {
 	return p.sessions.isExpired(clientID) && (p.version < pb.CommandVersion_COMMAND_VERSION_3 || !p.locks.isHeld(number, nil, lockInodeWrite))
 }
 
+// isRestoreOutdated reports whether another mutation has restored the trash entry of step since its plan.
+func (p *Partition) isRestoreOutdated(step *pb.Step) bool {
+	return p.version >= pb.CommandVersion_COMMAND_VERSION_4 && p.tables.GetTrashEntry(step.Inode, step.TrashSequence).GetIsRestored()
+}
+
 // TrashRowCount returns the count of dentries and inodes in the trash.
 func (p *Partition) TrashRowCount() int { return p.tables.TrashRowCount() }
 
