@@ -24,6 +24,9 @@ A fixed mark for all rows, such as 60%, leaves no trash at the 60% of live data 
 is room for a repair and for cuts. The 10% up to the end of growth is a constant for the Go heap: a measured heap grows by tens of MiB while a replica catches up, which would purge.
 The resident size remains as a guard. Above 85% without transient uses, the trash shrinks by the excess alone.
 
+The first soak on processes still gave `ENOSPC` for 0.5 s, at its eighth restart and on overloaded cores. The returning server had 127 MB of heap while it caught up. Its resident size was 82% of the limit, but with the
+reserve of 64 MiB it counted as 96%: the buffers counted twice. A server with that much trash may now use up half of the reserve, and purges for it only after 10 s.
+
 ## Who purges what
 
 A follower can be the full server, and a flag in the heartbeat says neither how much nor whose. A level of bytes per partition would fit there, but favours a file system with many partitions, and

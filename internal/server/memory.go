@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/daemon/monitor"
+	"github.com/mulberry-render-works/rangefs/internal/daemon/resources"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -29,6 +30,8 @@ type memoryLedger struct {
 
 	// Only checkMemory uses the other fields.
 	rows namespace.MemoryUsage
+	// belowGuardTime is that of the last measurement without exceedsGuard.
+	belowGuardTime time.Duration
 	// holders are the replicas with trash or undo rows.
 	holders map[*replica]struct{}
 	// purges has the latest purge of each file system, while the purged rows would be within their retention.
@@ -94,11 +97,16 @@ func (s *server) measureMemory(now time.Duration) (uses memoryUses, purgeable []
 	uses = memoryUses{limit: int64(min(s.config.MemoryLimit, math.MaxInt64/4)), rows: s.memory.rows, views: s.snapshots.getBytes()}
 	residentBytes, err := s.config.GetMemoryUsage()
 	uses.total, uses.transient = int64(residentBytes), uses.views
-	if s.config.GetPageBytes != nil {
+	if s.config.GetPageBytes != nil { // The server has its own process, which resources.MemoryMeter measures.
+		uses.bufferReserve = int64(resources.GetBufferReserve(s.config.MemoryLimit))
 		usedBytes, freeBytes := s.config.GetPageBytes()
 		uses.transient = max(usedBytes-uses.getRowBytes(), uses.views)
 		uses.total = max(uses.total-freeBytes, uses.getRowBytes()+uses.transient)
 	}
+	if !uses.exceedsGuard() {
+		s.memory.belowGuardTime = now
+	}
+	uses.guardAge = now - s.memory.belowGuardTime
 	uses.reserved, uses.demands = s.host.GetSnapshotDemands()
 	for r := range s.memory.holders {
 		if trashBytes := r.memory.rows.Trash; trashBytes > 0 && r.isPurgeable(now) {

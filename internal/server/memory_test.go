@@ -132,11 +132,21 @@ func (f *memoryFixture) listServers() []*pb.ServerInfo {
 	return slices.DeleteFunc(list.Servers, func(info *pb.ServerInfo) bool { return !info.IsLive })
 }
 
+// waitForPurges returns the live servers once none exceeds its budget. A replica that has just arrived raises the trash first.
+func (f *memoryFixture) waitForPurges() (servers []*pb.ServerInfo) {
+	f.t.Helper()
+	testcluster.WaitUntil(f.t, 15*time.Second, "each trash is within its budget", func() bool {
+		servers = f.listServers()
+		return !slices.ContainsFunc(servers, func(info *pb.ServerInfo) bool { return info.Memory.TrashBytes > info.Memory.TrashBudgetBytes })
+	})
+	return servers
+}
+
 // requireTrashAtBudget checks that no server exceeds its budget, and that the fullest one uses nearly all of it.
 func (f *memoryFixture) requireTrashAtBudget() {
 	f.t.Helper()
 	var highestFill float64
-	for _, info := range f.listServers() {
+	for _, info := range f.waitForPurges() {
 		require.Equal(f.t, pb.MemoryState_MEMORY_STATE_NORMAL, info.MemoryState, info.Name)
 		highestFill = max(highestFill, float64(info.Memory.TrashBytes)/float64(info.Memory.TrashBudgetBytes))
 	}
@@ -222,9 +232,7 @@ func TestRemovalOfALargeTreePurgesOnlyItsOwnTrash(t *testing.T) {
 		f.removeFiles(show, paths)
 		f.createFiles(other, 0, 1)
 		require.Equal(t, precious, f.listTrash(other, 1))
-		for _, info := range f.listServers() {
-			require.LessOrEqual(t, info.Memory.TrashBytes, info.Memory.TrashBudgetBytes)
-		}
+		f.waitForPurges()
 	})
 }
 
@@ -317,6 +325,20 @@ func TestTrashMakesRoomForAReplica(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		f.RequireConsistent()
 		require.Contains(t, f.listTrash(temporary, 1), removed[len(removed)-1])
+	})
+}
+
+func TestSpikeOfBuffersFailsNoCreateAndPurgesOnlyIfItLasts(t *testing.T) {
+	t.Parallel()
+	runWithSmallMemory(t, testcluster.Config{}, func(t *testing.T, f *memoryFixture) {
+		fileSystem := f.createFileSystem("show", 1, 1)
+		removed := f.churnFiles(fileSystem, 1, 20)
+		f.Servers()[0].MemoryUsage.Store(smallMemoryLimit * 96 / 100)
+		time.Sleep(5 * time.Second)
+		f.createFiles(fileSystem, 0, 1)
+		require.Equal(t, len(removed), len(f.listTrash(fileSystem, 1)))
+		time.Sleep(6 * time.Second)
+		require.Less(t, len(f.listTrash(fileSystem, 1)), len(removed))
 	})
 }
 
@@ -501,10 +523,9 @@ func TestTrashSurvivesRoutineEvents(t *testing.T) {
 			churn.Wait()
 			require.Equal(t, precious, f.listTrash(idle, 1))
 			var trashBytes uint64
-			for _, info := range f.listServers() {
+			for _, info := range f.waitForPurges() {
 				report := info.Memory
 				require.Equal(t, pb.MemoryState_MEMORY_STATE_NORMAL, info.MemoryState)
-				require.LessOrEqual(t, report.TrashBytes, report.TrashBudgetBytes)
 				require.Less(t, report.LiveBytes+report.TrashBytes+report.UndoBytes+report.TransientBytes, report.LimitBytes)
 				trashBytes += report.TrashBytes
 			}

@@ -3,7 +3,6 @@ package server
 import (
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/daemon/resources"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
@@ -32,13 +31,15 @@ const (
 	viewMemoryPercent, minViewPercent = 93, 1
 	// Cuts end at criticalMemoryPercent if they keep minEvictedCutPercent, and else at cutEvictionPercent.
 	minEvictedCutPercent, cutEvictionPercent = 1, 99
-	// lastGuardPercent is the usage at which growth stops, whichever use has caused it.
-	lastGuardPercent = 97
+	// lastGuardPercent is the usage at which growth stops, whichever use has caused it. The rest covers growthBudgetDivisor's nine budgets.
+	lastGuardPercent = 96
 )
 
 const (
 	// staleTrashDelay is how long a snapshot waits for replicas that lag to shrink, before other trash makes room for it.
 	staleTrashDelay = 10 * time.Second
+	// bufferSpikeTime is how long the usage may exceed trashGuardPercent by getSpikeBytes before the trash shrinks.
+	bufferSpikeTime = 10 * time.Second
 	// cutEvictionDelay is how long it waits for cuts to end.
 	cutEvictionDelay = 30 * time.Second
 )
@@ -46,9 +47,11 @@ const (
 // memoryUses is one measurement of a server, in bytes.
 type memoryUses struct {
 	limit int64
-	// total is the resident size with the reserve for buffers, and without free pages.
-	total int64
-	rows  namespace.MemoryUsage
+	// total is the resident size with bufferReserve, and without free pages.
+	total, bufferReserve int64
+	// guardAge is the time for which exceedsGuard has held.
+	guardAge time.Duration
+	rows     namespace.MemoryUsage
 	// staleTrash is the part of rows.Trash that the server cannot have purged, or that the leaders may have purged already.
 	staleTrash int64
 	// transient is the memory of the pages that only cuts, checkpoints, views and installations refer to. views is a part of it.
@@ -65,6 +68,16 @@ func (u *memoryUses) getRowBytes() int64 { return u.rows.Live + u.rows.Trash + u
 // getCommittedBytes returns the usage that no purge or eviction frees.
 func (u *memoryUses) getCommittedBytes() int64 { return max(u.total-u.transient-u.rows.Trash, 0) }
 
+func (u *memoryUses) exceedsGuard() bool {
+	return u.total-u.transient > u.getPercent(trashGuardPercent)
+}
+
+// getSpikeBytes returns the part of bufferReserve that buffers may use up without an effect. They count twice otherwise, as
+// when a replica catches up. It needs as much trash, whose purge would restore the reserve.
+func (u *memoryUses) getSpikeBytes() int64 {
+	return min(max(u.rows.Trash-u.getPercent(maxTrashLagPercent), 0), u.bufferReserve/2)
+}
+
 // getState classifies the usage, given the previous state.
 func (u *memoryUses) getState(previous pb.MemoryState) pb.MemoryState {
 	reaches := func(usage int64, state pb.MemoryState, percent int64) bool {
@@ -75,7 +88,7 @@ func (u *memoryUses) getState(previous pb.MemoryState) pb.MemoryState {
 	}
 	reclaimable := min(u.transient+min(u.rows.Trash, u.getPercent(maxTrashLagPercent)), u.getPercent(lastGuardPercent-exhaustedMemoryPercent))
 	switch {
-	case reaches(u.total-reclaimable, pb.MemoryState_MEMORY_STATE_EXHAUSTED, exhaustedMemoryPercent):
+	case reaches(u.total-reclaimable-u.getSpikeBytes(), pb.MemoryState_MEMORY_STATE_EXHAUSTED, exhaustedMemoryPercent):
 		return pb.MemoryState_MEMORY_STATE_EXHAUSTED
 	case reaches(u.getCommittedBytes(), pb.MemoryState_MEMORY_STATE_HIGH, highMemoryPercent):
 		return pb.MemoryState_MEMORY_STATE_HIGH
@@ -85,7 +98,7 @@ func (u *memoryUses) getState(previous pb.MemoryState) pb.MemoryState {
 }
 
 func (u *memoryUses) isCritical() bool {
-	return u.total-min(u.transient, u.getPercent(cutEvictionPercent-criticalMemoryPercent)) >= u.getPercent(criticalMemoryPercent)
+	return u.total-u.getSpikeBytes()-min(u.transient, u.getPercent(cutEvictionPercent-criticalMemoryPercent)) >= u.getPercent(criticalMemoryPercent)
 }
 
 // getDemand returns the largest waiting snapshot for which purges and evictions can make room.
@@ -110,12 +123,15 @@ func (u *memoryUses) awaitsStaleTrash(demand multiraft.SnapshotDemand) bool {
 // getTrashBudget returns the bytes that the trash may take, without staleTrash. It is two thirds of what the other rows leave,
 // so that a third stays for transient uses and for a repair.
 func (u *memoryUses) getTrashBudget(state pb.MemoryState) int64 {
-	room := u.getPercent(exhaustedMemoryPercent-heapAllowancePercent) - int64(resources.GetBufferReserve(uint64(u.limit))) - u.rows.Live - u.rows.Undo
+	room := u.getPercent(exhaustedMemoryPercent-heapAllowancePercent) - u.bufferReserve - u.rows.Live - u.rows.Undo
 	guard := u.getPercent(trashGuardPercent) - u.getCommittedBytes() - u.staleTrash - u.reserved
 	if demand := u.getDemand(); demand.AddedBytes > 0 {
 		guard -= demand.AddedBytes
 	} else { // A server that returns holds the old trash of some replicas beside the new trash of others, for a moment.
 		guard += min(u.staleTrash, u.getPercent(exhaustedMemoryPercent-trashGuardPercent))
+		if u.guardAge < bufferSpikeTime {
+			guard += u.getSpikeBytes()
+		}
 	}
 	minBudget := u.getPercent(minTrashPercent)
 	if state == pb.MemoryState_MEMORY_STATE_EXHAUSTED && u.getCommittedBytes() >= u.getPercent(trashGuardPercent) {
