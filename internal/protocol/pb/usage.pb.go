@@ -416,8 +416,14 @@ type UsageRequest struct {
 	ArrivalIndex uint64 `protobuf:"varint,9,opt,name=arrival_index,json=arrivalIndex,proto3" json:"arrival_index,omitempty"`
 	// The request has nothing else. These directories of the sender have a limit of bytes, and files whose inodes the recipient owns.
 	LimitedDirectories []uint64 `protobuf:"varint,10,rep,packed,name=limited_directories,json=limitedDirectories,proto3" json:"limited_directories,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Unless zero: a flush concerns only the recipients, and a trace only the sources, that have one of these bits.
+	PartitionMask uint64 `protobuf:"fixed64,11,opt,name=partition_mask,json=partitionMask,proto3" json:"partition_mask,omitempty"`
+	// A flush does not concern these recipients either, by partition id.
+	ExcludedPartitions []uint64 `protobuf:"varint,12,rep,packed,name=excluded_partitions,json=excludedPartitions,proto3" json:"excluded_partitions,omitempty"`
+	// The request is a trace: it asks for the sources in other partitions of the usage of these directories.
+	TracedDirectories []uint64 `protobuf:"varint,13,rep,packed,name=traced_directories,json=tracedDirectories,proto3" json:"traced_directories,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *UsageRequest) Reset() {
@@ -520,6 +526,27 @@ func (x *UsageRequest) GetLimitedDirectories() []uint64 {
 	return nil
 }
 
+func (x *UsageRequest) GetPartitionMask() uint64 {
+	if x != nil {
+		return x.PartitionMask
+	}
+	return 0
+}
+
+func (x *UsageRequest) GetExcludedPartitions() []uint64 {
+	if x != nil {
+		return x.ExcludedPartitions
+	}
+	return nil
+}
+
+func (x *UsageRequest) GetTracedDirectories() []uint64 {
+	if x != nil {
+		return x.TracedDirectories
+	}
+	return nil
+}
+
 // UsageReply completes the response to a UsageRequest. Cluster version 4.
 type UsageReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -532,8 +559,12 @@ type UsageReply struct {
 	PendingArrivalIndex uint64 `protobuf:"varint,4,opt,name=pending_arrival_index,json=pendingArrivalIndex,proto3" json:"pending_arrival_index,omitempty"`
 	// For a check, unless zero: the ancestor in another partition, at or above which a limit may be reached.
 	NextDirectory uint64 `protobuf:"varint,5,opt,name=next_directory,json=nextDirectory,proto3" json:"next_directory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// For a trace: subdirectories, and the starts of the partitions with files. With is_incomplete, there are too many.
+	SourceDirectories []uint64 `protobuf:"varint,6,rep,packed,name=source_directories,json=sourceDirectories,proto3" json:"source_directories,omitempty"`
+	SourcePartitions  []uint64 `protobuf:"varint,7,rep,packed,name=source_partitions,json=sourcePartitions,proto3" json:"source_partitions,omitempty"`
+	IsIncomplete      bool     `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *UsageReply) Reset() {
@@ -599,6 +630,27 @@ func (x *UsageReply) GetNextDirectory() uint64 {
 		return x.NextDirectory
 	}
 	return 0
+}
+
+func (x *UsageReply) GetSourceDirectories() []uint64 {
+	if x != nil {
+		return x.SourceDirectories
+	}
+	return nil
+}
+
+func (x *UsageReply) GetSourcePartitions() []uint64 {
+	if x != nil {
+		return x.SourcePartitions
+	}
+	return nil
+}
+
+func (x *UsageReply) GetIsIncomplete() bool {
+	if x != nil {
+		return x.IsIncomplete
+	}
+	return false
 }
 
 // UsageChange names a report that is due.
@@ -904,7 +956,7 @@ const file_usage_proto_rawDesc = "" +
 	"UsageClaim\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\x04R\tdirectory\x12,\n" +
-	"\x12earlier_name_count\x18\x03 \x01(\rR\x10earlierNameCount\"\xe2\x02\n" +
+	"\x12earlier_name_count\x18\x03 \x01(\rR\x10earlierNameCount\"\xe9\x03\n" +
 	"\fUsageRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +
@@ -916,7 +968,10 @@ const file_usage_proto_rawDesc = "" +
 	"\bis_check\x18\b \x01(\bR\aisCheck\x12#\n" +
 	"\rarrival_index\x18\t \x01(\x04R\farrivalIndex\x12/\n" +
 	"\x13limited_directories\x18\n" +
-	" \x03(\x04R\x12limitedDirectories\"\xcb\x01\n" +
+	" \x03(\x04R\x12limitedDirectories\x12%\n" +
+	"\x0epartition_mask\x18\v \x01(\x06R\rpartitionMask\x12/\n" +
+	"\x13excluded_partitions\x18\f \x03(\x04R\x12excludedPartitions\x12-\n" +
+	"\x12traced_directories\x18\r \x03(\x04R\x11tracedDirectories\"\xcc\x02\n" +
 	"\n" +
 	"UsageReply\x12\x1f\n" +
 	"\vbyte_limits\x18\x01 \x03(\x04R\n" +
@@ -924,7 +979,10 @@ const file_usage_proto_rawDesc = "" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
 	"\x0ehighest_sender\x18\x03 \x01(\x04R\rhighestSender\x122\n" +
 	"\x15pending_arrival_index\x18\x04 \x01(\x04R\x13pendingArrivalIndex\x12%\n" +
-	"\x0enext_directory\x18\x05 \x01(\x04R\rnextDirectory\"\xa9\x01\n" +
+	"\x0enext_directory\x18\x05 \x01(\x04R\rnextDirectory\x12-\n" +
+	"\x12source_directories\x18\x06 \x03(\x04R\x11sourceDirectories\x12+\n" +
+	"\x11source_partitions\x18\a \x03(\x04R\x10sourcePartitions\x12#\n" +
+	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\"\xa9\x01\n" +
 	"\vUsageChange\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12#\n" +
 	"\rformer_parent\x18\x02 \x01(\x04R\fformerParent\x12%\n" +
