@@ -870,9 +870,12 @@ type AttributeChange struct {
 	// The same for the modification time. The removal of an extended attribute uses it too, and fails with ENODATA.
 	ExpectedModifyTime int64 `protobuf:"fixed64,10,opt,name=expected_modify_time,json=expectedModifyTime,proto3" json:"expected_modify_time,omitempty"`
 	// It is omitted below cluster version 4, which only refuses more.
-	Tolerance     *ContentsTolerance `protobuf:"bytes,11,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Tolerance *ContentsTolerance `protobuf:"bytes,11,opt,name=tolerance,proto3" json:"tolerance,omitempty"`
+	// Unless it is zero, the version after a change of extents is a turn of about this duration; see package inode. It is omitted
+	// below cluster version 4.
+	TurnMilliseconds uint32 `protobuf:"varint,12,opt,name=turn_milliseconds,json=turnMilliseconds,proto3" json:"turn_milliseconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AttributeChange) Reset() {
@@ -982,12 +985,23 @@ func (x *AttributeChange) GetTolerance() *ContentsTolerance {
 	return nil
 }
 
-// ContentsTolerance admits a change whose expected times or expected version do not match, if the file still has
-// truncation_id, and if its change time is at most max_change_time.
+func (x *AttributeChange) GetTurnMilliseconds() uint32 {
+	if x != nil {
+		return x.TurnMilliseconds
+	}
+	return 0
+}
+
+// ContentsTolerance admits a change whose expected times or expected version do not match.
 type ContentsTolerance struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TruncationId  uint32                 `protobuf:"fixed32,1,opt,name=truncation_id,json=truncationId,proto3" json:"truncation_id,omitempty"`
-	MaxChangeTime int64                  `protobuf:"fixed64,2,opt,name=max_change_time,json=maxChangeTime,proto3" json:"max_change_time,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A write or an append needs a file with this truncation id, whose version is no turn. extents_digest is the sum of the
+	// hashes of the extents that it replaces, each limited to one written range.
+	TruncationId  uint32 `protobuf:"fixed32,1,opt,name=truncation_id,json=truncationId,proto3" json:"truncation_id,omitempty"`
+	MaxChangeTime int64  `protobuf:"fixed64,2,opt,name=max_change_time,json=maxChangeTime,proto3" json:"max_change_time,omitempty"`
+	ExtentsDigest uint64 `protobuf:"fixed64,3,opt,name=extents_digest,json=extentsDigest,proto3" json:"extents_digest,omitempty"`
+	// A change of attributes needs a file with extents and this version.
+	Version       uint64 `protobuf:"fixed64,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,6 +1046,20 @@ func (x *ContentsTolerance) GetTruncationId() uint32 {
 func (x *ContentsTolerance) GetMaxChangeTime() int64 {
 	if x != nil {
 		return x.MaxChangeTime
+	}
+	return 0
+}
+
+func (x *ContentsTolerance) GetExtentsDigest() uint64 {
+	if x != nil {
+		return x.ExtentsDigest
+	}
+	return 0
+}
+
+func (x *ContentsTolerance) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
 	}
 	return 0
 }
@@ -1341,7 +1369,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\rNameCondition\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12\x1f\n" +
 	"\vname_hashes\x18\x02 \x03(\aR\n" +
-	"nameHashes\"\xed\x02\n" +
+	"nameHashes\"\x9a\x03\n" +
 	"\x0fAttributeChange\x12\x16\n" +
 	"\x06fields\x18\x01 \x01(\rR\x06fields\x12\x12\n" +
 	"\x04mode\x18\x02 \x01(\rR\x04mode\x12\x10\n" +
@@ -1356,10 +1384,13 @@ const file_namespace_proto_rawDesc = "" +
 	"\x14expected_change_time\x18\t \x01(\x10R\x12expectedChangeTime\x120\n" +
 	"\x14expected_modify_time\x18\n" +
 	" \x01(\x10R\x12expectedModifyTime\x128\n" +
-	"\ttolerance\x18\v \x01(\v2\x1a.rangefs.ContentsToleranceR\ttolerance\"`\n" +
+	"\ttolerance\x18\v \x01(\v2\x1a.rangefs.ContentsToleranceR\ttolerance\x12+\n" +
+	"\x11turn_milliseconds\x18\f \x01(\rR\x10turnMilliseconds\"\xa1\x01\n" +
 	"\x11ContentsTolerance\x12#\n" +
 	"\rtruncation_id\x18\x01 \x01(\aR\ftruncationId\x12&\n" +
-	"\x0fmax_change_time\x18\x02 \x01(\x10R\rmaxChangeTime\"\xd1\x05\n" +
+	"\x0fmax_change_time\x18\x02 \x01(\x10R\rmaxChangeTime\x12%\n" +
+	"\x0eextents_digest\x18\x03 \x01(\x06R\rextentsDigest\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x06R\aversion\"\xd1\x05\n" +
 	"\x04Read\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.ReadKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +

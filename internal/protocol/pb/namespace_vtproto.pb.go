@@ -155,6 +155,7 @@ func (m *AttributeChange) CloneVT() *AttributeChange {
 	r.ExpectedChangeTime = m.ExpectedChangeTime
 	r.ExpectedModifyTime = m.ExpectedModifyTime
 	r.Tolerance = m.Tolerance.CloneVT()
+	r.TurnMilliseconds = m.TurnMilliseconds
 	if rhs := m.Layout; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -178,6 +179,8 @@ func (m *ContentsTolerance) CloneVT() *ContentsTolerance {
 	r := new(ContentsTolerance)
 	r.TruncationId = m.TruncationId
 	r.MaxChangeTime = m.MaxChangeTime
+	r.ExtentsDigest = m.ExtentsDigest
+	r.Version = m.Version
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -496,6 +499,9 @@ func (this *AttributeChange) EqualVT(that *AttributeChange) bool {
 	if !this.Tolerance.EqualVT(that.Tolerance) {
 		return false
 	}
+	if this.TurnMilliseconds != that.TurnMilliseconds {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -516,6 +522,12 @@ func (this *ContentsTolerance) EqualVT(that *ContentsTolerance) bool {
 		return false
 	}
 	if this.MaxChangeTime != that.MaxChangeTime {
+		return false
+	}
+	if this.ExtentsDigest != that.ExtentsDigest {
+		return false
+	}
+	if this.Version != that.Version {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1163,6 +1175,11 @@ func (m *AttributeChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TurnMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TurnMilliseconds))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Tolerance != nil {
 		size, err := m.Tolerance.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1261,6 +1278,18 @@ func (m *ContentsTolerance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Version != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Version))
+		i--
+		dAtA[i] = 0x21
+	}
+	if m.ExtentsDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ExtentsDigest))
+		i--
+		dAtA[i] = 0x19
 	}
 	if m.MaxChangeTime != 0 {
 		i -= 8
@@ -1727,6 +1756,9 @@ func (m *AttributeChange) SizeVT() (n int) {
 		l = m.Tolerance.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TurnMilliseconds != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.TurnMilliseconds))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1741,6 +1773,12 @@ func (m *ContentsTolerance) SizeVT() (n int) {
 		n += 5
 	}
 	if m.MaxChangeTime != 0 {
+		n += 9
+	}
+	if m.ExtentsDigest != 0 {
+		n += 9
+	}
+	if m.Version != 0 {
 		n += 9
 	}
 	n += len(m.unknownFields)
@@ -3388,6 +3426,25 @@ func (m *AttributeChange) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TurnMilliseconds", wireType)
+			}
+			m.TurnMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TurnMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3466,6 +3523,26 @@ func (m *ContentsTolerance) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.MaxChangeTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtentsDigest", wireType)
+			}
+			m.ExtentsDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExtentsDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 4:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Version", wireType)
+			}
+			m.Version = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Version = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 		default:
 			iNdEx = preIndex
