@@ -369,6 +369,8 @@ type Response struct {
 	// Unless zero: one more than the index of the first edge that failed the check. It exceeds the edge count if the wait for a
 	// registration ended first; the client then keeps its hints.
 	FailedEdge uint32 `protobuf:"varint,27,opt,name=failed_edge,json=failedEdge,proto3" json:"failed_edge,omitempty"`
+	// That edge is current, but the caller may not search its parent. The client keeps the hint.
+	IsSearchDenied bool `protobuf:"varint,161,opt,name=is_search_denied,json=isSearchDenied,proto3" json:"is_search_denied,omitempty"`
 	// The result of edge.AppendPermissions for the parent of each edge.
 	EdgePermissions []uint32 `protobuf:"varint,28,rep,packed,name=edge_permissions,json=edgePermissions,proto3" json:"edge_permissions,omitempty"`
 	// For a lookup, from cluster version 3 on: the inode of each resolved component, if the first is a directory or a
@@ -608,6 +610,13 @@ func (x *Response) GetFailedEdge() uint32 {
 	return 0
 }
 
+func (x *Response) GetIsSearchDenied() bool {
+	if x != nil {
+		return x.IsSearchDenied
+	}
+	return false
+}
+
 func (x *Response) GetEdgePermissions() []uint32 {
 	if x != nil {
 		return x.EdgePermissions
@@ -766,7 +775,7 @@ const file_request_proto_rawDesc = "" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
 	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\x12\x1f\n" +
 	"\vorigin_host\x18Z \x01(\tR\n" +
-	"originHost\"\xa5\r\n" +
+	"originHost\"\xd0\r\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -798,6 +807,7 @@ const file_request_proto_rawDesc = "" +
 	"\redges_checked\x18\x1a \x01(\bR\fedgesChecked\x12\x1f\n" +
 	"\vfailed_edge\x18\x1b \x01(\rR\n" +
 	"failedEdge\x12)\n" +
+	"\x10is_search_denied\x18\xa1\x01 \x01(\bR\x0eisSearchDenied\x12)\n" +
 	"\x10edge_permissions\x18\x1c \x03(\rR\x0fedgePermissions\x12'\n" +
 	"\x0fresolved_inodes\x18\x1d \x03(\x04R\x0eresolvedInodes\x12\x17\n" +
 	"\ais_hint\x18( \x01(\bR\x06isHint\x121\n" +

@@ -87,6 +87,7 @@ func (m *Response) CloneVT() *Response {
 	r.Garbage = m.Garbage.CloneVT()
 	r.EdgesChecked = m.EdgesChecked
 	r.FailedEdge = m.FailedEdge
+	r.IsSearchDenied = m.IsSearchDenied
 	r.IsHint = m.IsHint
 	r.EdgeReply = m.EdgeReply.CloneVT()
 	r.Trash = m.Trash.CloneVT()
@@ -516,6 +517,9 @@ func (this *Response) EqualVT(that *Response) bool {
 			}
 		}
 	}
+	if this.IsSearchDenied != that.IsSearchDenied {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -760,6 +764,18 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsSearchDenied {
+		i--
+		if m.IsSearchDenied {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xa
+		i--
+		dAtA[i] = 0x88
 	}
 	if len(m.LockSets) > 0 {
 		for iNdEx := len(m.LockSets) - 1; iNdEx >= 0; iNdEx-- {
@@ -1454,6 +1470,9 @@ func (m *Response) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.IsSearchDenied {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3360,6 +3379,26 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 161:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSearchDenied", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSearchDenied = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
