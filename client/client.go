@@ -120,8 +120,10 @@ type Client struct {
 	isPinned         atomic.Bool
 	logger           *slog.Logger
 	lastRule         atomic.Pointer[observedRule]
-	// delayedServedAt is the time.Duration of the last result that a limit had delayed, or zero.
+	// delayedServedAt is the time.Duration of the last result that a limit had delayed, or of the end of a batch's debt, or zero.
 	delayedServedAt atomic.Int64
+	// hasServedBatch is set from a batch until the next refusal by a limit.
+	hasServedBatch atomic.Bool
 	// managersHash is that of the configured addresses, or of those last learned. No fetch starts before nextManagersFetchAt.
 	managersHash        atomic.Uint32
 	nextManagersFetchAt atomic.Int64

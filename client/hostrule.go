@@ -20,6 +20,8 @@ var (
 const (
 	// limitMemory exceeds the time for which a server delays a request.
 	limitMemory = 10 * time.Second
+	// minExtendedTimeout is the longest delay of a request by a limit. A caller with a shorter timeout does not expect to wait.
+	minExtendedTimeout = 5 * time.Second
 	// ruleLogInterval is the least time between two warnings about the same rule.
 	ruleLogInterval = time.Minute
 )
@@ -40,8 +42,10 @@ func newRuleError(rule *pb.ClientRule) error {
 // observeRule records the rule in a response. It logs the rule, since a limit otherwise shows only as slow calls.
 func (c *Client) observeRule(response *pb.Response) {
 	rule, now, previous := response.ClientRule, c.clock.Now(), c.lastRule.Load()
-	if response.Status == pb.Status_STATUS_OK {
-		c.delayedServedAt.Store(int64(now))
+	// A server admits a batch at once, and then refuses the host until the batch's share of the limit has passed.
+	isOwnDebt := response.LimitDebtNanoseconds > 0 && c.timeout >= minExtendedTimeout && c.hasServedBatch.Swap(false)
+	if response.Status == pb.Status_STATUS_OK || isOwnDebt {
+		c.delayedServedAt.Store(max(c.delayedServedAt.Load(), int64(now)+response.LimitDebtNanoseconds))
 	}
 	next := &observedRule{rule, now, now}
 	isLogged := previous != nil && previous.rule.EqualVT(rule) && now-previous.loggedAt < ruleLogInterval

@@ -118,6 +118,9 @@ func (b *mutationBatch) executeMembers(x *exchange) (deferred []encodedMutation)
 	if err == nil {
 		err = b.waitForResult(x)
 	}
+	if err == nil {
+		b.client.hasServedBatch.Store(true)
+	}
 	// The server refuses a whole batch for one member that it cannot execute, which must not fail the others.
 	isRefused := x.response.Status == pb.Status_STATUS_INVALID && x.session.Sequence != 0
 	if err == nil && (len(x.response.Results) != len(b.members) || len(x.response.Deferred) != (len(b.members)+7)/8) {

@@ -89,7 +89,10 @@ func (e *exchange) Admit(isDelayed bool) {
 // Reject implements ratelimit.Job.
 func (e *exchange) Reject() {
 	e.server.rejectedCount.Add(1)
-	e.refuse(pb.Status_STATUS_OVERLOADED, fmt.Sprintf("an administrator has limited host %s to %d requests per second", e.limit.Host, e.limit.RequestsPerSecond))
+	e.resetResponse()
+	e.response.Status, e.response.LimitDebtNanoseconds = pb.Status_STATUS_OVERLOADED, int64(e.server.limits.GetDebt(e.limit.Host))
+	e.response.Message = fmt.Sprintf("an administrator has limited host %s to %d requests per second", e.limit.Host, e.limit.RequestsPerSecond)
+	e.reply()
 }
 
 // countMutations returns the length of Request.Mutations, up to its first malformed element.

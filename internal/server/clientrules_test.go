@@ -347,6 +347,21 @@ func TestCallThatTimesOutUnderALimitNamesIt(t *testing.T) {
 	})
 }
 
+// One batch takes the tokens of more than the timeout.
+func TestBulkJobUnderALowLimitOutlastsItsOwnDebt(t *testing.T) {
+	runRuledCluster(t, testcluster.Config{}, func(t *testing.T, c *ruledCluster) {
+		require.NoError(t, c.Admin.LimitClient(t.Context(), 10, ruledHost))
+		time.Sleep(time.Second)
+		requests := make([]client.CreateRequest, 1200)
+		for index := range requests {
+			requests[index].Path = fmt.Sprint("file", index)
+		}
+		for _, result := range c.ruled.CreateBatch(t.Context(), client.RootInode, requests) {
+			require.NoError(t, result.Err)
+		}
+	})
+}
+
 func TestBulkJobUnderALimitOutlastsTheTimeout(t *testing.T) {
 	runRuledCluster(t, testcluster.Config{}, func(t *testing.T, c *ruledCluster) {
 		const limit, callerCount, timeout = 500, 40, 10 * time.Second

@@ -399,6 +399,8 @@ type Response struct {
 	UnconfirmedTerm uint64 `protobuf:"varint,49,opt,name=unconfirmed_term,json=unconfirmedTerm,proto3" json:"unconfirmed_term,omitempty"`
 	// The rule of the client's host, if that has delayed or refused the request.
 	ClientRule *ClientRule `protobuf:"bytes,90,opt,name=client_rule,json=clientRule,proto3" json:"client_rule,omitempty"`
+	// With a refusal by a limit: the time until the server has tokens for the host again.
+	LimitDebtNanoseconds int64 `protobuf:"varint,91,opt,name=limit_debt_nanoseconds,json=limitDebtNanoseconds,proto3" json:"limit_debt_nanoseconds,omitempty"`
 	// A lower bound of the cluster version. A server refuses a mutation with a field that it does not know. Zero below version 4.
 	ClusterVersion uint32 `protobuf:"varint,31,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -736,6 +738,13 @@ func (x *Response) GetClientRule() *ClientRule {
 	return nil
 }
 
+func (x *Response) GetLimitDebtNanoseconds() int64 {
+	if x != nil {
+		return x.LimitDebtNanoseconds
+	}
+	return 0
+}
+
 func (x *Response) GetClusterVersion() uint32 {
 	if x != nil {
 		return x.ClusterVersion
@@ -775,7 +784,7 @@ const file_request_proto_rawDesc = "" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
 	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\x12\x1f\n" +
 	"\vorigin_host\x18Z \x01(\tR\n" +
-	"originHost\"\xd0\r\n" +
+	"originHost\"\x86\x0e\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -831,7 +840,8 @@ const file_request_proto_rawDesc = "" +
 	"read_index\x18/ \x01(\v2\x17.rangefs.ReadIndexReplyR\treadIndex\x12)\n" +
 	"\x10unconfirmed_term\x181 \x01(\x04R\x0funconfirmedTerm\x124\n" +
 	"\vclient_rule\x18Z \x01(\v2\x13.rangefs.ClientRuleR\n" +
-	"clientRule\x12'\n" +
+	"clientRule\x124\n" +
+	"\x16limit_debt_nanoseconds\x18[ \x01(\x03R\x14limitDebtNanoseconds\x12'\n" +
 	"\x0fcluster_version\x18\x1f \x01(\rR\x0eclusterVersionJ\x04\b\v\x10\fJ\x04\b\f\x10\r*\xa7\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x15\n" +

@@ -99,6 +99,7 @@ func (m *Response) CloneVT() *Response {
 	r.ReadIndex = m.ReadIndex.CloneVT()
 	r.UnconfirmedTerm = m.UnconfirmedTerm
 	r.ClientRule = m.ClientRule.CloneVT()
+	r.LimitDebtNanoseconds = m.LimitDebtNanoseconds
 	r.ClusterVersion = m.ClusterVersion
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
@@ -500,6 +501,9 @@ func (this *Response) EqualVT(that *Response) bool {
 	if !this.ClientRule.EqualVT(that.ClientRule) {
 		return false
 	}
+	if this.LimitDebtNanoseconds != that.LimitDebtNanoseconds {
+		return false
+	}
 	if len(this.LockSets) != len(that.LockSets) {
 		return false
 	}
@@ -790,6 +794,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xa2
 		}
+	}
+	if m.LimitDebtNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LimitDebtNanoseconds))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd8
 	}
 	if m.ClientRule != nil {
 		size, err := m.ClientRule.MarshalToSizedBufferVT(dAtA[:i])
@@ -1464,6 +1475,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.ClientRule != nil {
 		l = m.ClientRule.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LimitDebtNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LimitDebtNanoseconds))
 	}
 	if len(m.LockSets) > 0 {
 		for _, e := range m.LockSets {
@@ -3345,6 +3359,25 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 91:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LimitDebtNanoseconds", wireType)
+			}
+			m.LimitDebtNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LimitDebtNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 100:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field LockSets", wireType)

@@ -123,6 +123,16 @@ func (t *Table) Submit(job Job, rule *pb.ClientRule, cost int, mayWait bool) {
 	}
 }
 
+// GetDebt returns the time that the requests which host has had admitted still take at its rate.
+func (t *Table) GetDebt(host string) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if b := t.buckets[host]; b != nil && b.tokens < 0 {
+		return time.Duration(-b.tokens / b.rate * float64(time.Second))
+	}
+	return 0
+}
+
 // drainBucket serves the waiters of b until none is left.
 func (t *Table) drainBucket(ctx context.Context, b *bucket) {
 	for {
