@@ -49,6 +49,8 @@ type inodeState struct {
 	// isContended is set if another client's change has preceded the last attempt of a commit.
 	isContended bool
 	handles     map[*handle]struct{}
+	// hasRead is set by the first read. See schedulePreload.
+	hasRead, isPreloadPending, isPreloading bool
 	// streams has the most recently used one last.
 	streams []*stream
 	// lockCount counts the handles between BeginLock and EndLock.
@@ -107,6 +109,7 @@ func (s *inodeState) setView(r request, next *view, previousVersion uint64) {
 		s.externalChangeCount++
 	}
 	s.view, s.viewTicket, s.checkedAt = next, r.ticket, r.startedAt
+	s.schedulePreload()
 }
 
 // refresh ensures that the view has at least ticket. So concurrent callers share a request.

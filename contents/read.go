@@ -80,7 +80,9 @@ func (r *Range) selectVersion(ctx context.Context) error {
 	isReleased, nextTicket, ticket := r.file.isReleased, s.lastTicket+1, s.requiredTicket
 	// The offset of an append is known only after its commit.
 	needsCommit := r.end > s.view.getSize() && slices.ContainsFunc(s.queue, func(b *batch) bool { return b.kind == kindAppend })
-	r.externalChangeCount = s.externalChangeCount
+	if r.externalChangeCount = s.externalChangeCount; !s.hasRead {
+		defer s.recordFirstRead()
+	}
 	s.mutex.Unlock()
 	if isReleased {
 		return fs.ErrClosed

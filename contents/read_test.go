@@ -199,3 +199,36 @@ func TestRangeKeepsItsVersionAndItsBufferedWrites(t *testing.T) {
 		require.ErrorIs(t, getError(opened.ReadAt(f.ctx, buffer[:2], 1)), syscall.ESTALE)
 	})
 }
+
+func TestReaderOfManyExtentsOutlivesTheDeletedInode(t *testing.T) {
+	const extentCount, stride = 2500, 1 << 20
+	for name, refreshDelay := range map[string]time.Duration{"never": -1, "at once": 0, "late": 110 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				writer := f.open(f.observer)
+				for index := range int64(extentCount) {
+					f.write(writer, "data", index*stride)
+				}
+				require.NoError(t, writer.Sync(f.ctx))
+				reader := f.open(f.addMachine(contents.Config{}))
+				require.Equal(t, "data", f.read(reader, 0, 4))
+				if refreshDelay > 0 {
+					time.Sleep(time.Minute)
+				}
+				f.commit(writer, "tail", extentCount*stride)
+				if refreshDelay == 0 {
+					require.NoError(t, reader.Refresh(f.ctx))
+				}
+				require.NoError(t, f.observer.metadata.Unlink(f.ctx, filePath))
+				if refreshDelay > 0 {
+					time.Sleep(refreshDelay)
+					require.NoError(t, reader.Refresh(f.ctx))
+				}
+				time.Sleep(200 * time.Second)
+				require.ErrorIs(t, reader.Refresh(f.ctx), syscall.ESTALE)
+				require.Equal(t, "data", f.read(reader, 0, 4))
+				require.Equal(t, "data", f.read(reader, (extentCount-1)*stride, 4))
+			})
+		})
+	}
+}

@@ -24,6 +24,9 @@ would make the kernel discard their size. A READ of a page cannot, since the dro
 The poll reads only change times. For a changed file it takes the steps of a lock, with one difference: it lowers the kernel's size first, so that an `lseek`
 whose reply the notification discards does not get a size from before a truncation.
 
+A wrong guess was that a drop by a direct read is harmless. It made the kernel discard the reply to another thread's `lseek(SEEK_END)`, which then missed an append that had returned. For a file with pages,
+that GETATTR now raises the size with a notification, as a `stat` does (`TestSeekFindsEndBesideDropsOfPages`).
+
 ## Cost
 
 - One request per second and partition while a mount has an open file with cached pages. It has one element for each such file, and a removed file takes a request of its own.

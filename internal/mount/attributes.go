@@ -196,8 +196,10 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		case isOvertakenLink: // It holds the lock of its parent, for which storeLinkCount may wait.
 		case in.Flags()&fuse.FUSE_GETATTR_FH == 0:
 			getAttributes = f.getStatAttributes
-		case f.hasOnlyDirectHandles(): // Only lseek(2) names a direct handle.
-			f.recordInodeLock(c.nodeID)
+		default:
+			if getAttributes = f.getHandleAttributes; f.hasOnlyDirectHandles() { // Only lseek(2) names a direct handle.
+				f.recordInodeLock(c.nodeID)
+			}
 		}
 		attributes, err := getAttributes(c, in.NodeId)
 		if err == nil && (attributes.Type() == inode.TypeFIFO || attributes.Type() == inode.TypeSocket) { // Their use sends no other request.

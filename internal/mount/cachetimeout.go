@@ -83,8 +83,9 @@ func (f *fileSystem) checkCachedInode(c call, attributes *nodeAttributes, err er
 	if f.cacheTimeout == 0 || !isRemoved && err != nil {
 		return err
 	}
-	isChanged := isRemoved || attributes.ChangeTime != f.inodes.get(c.nodeID).changeTime
-	if isChanged || !f.isSnapshot && attributes.getAllocatedBytes() < attributes.Size { // A listing has counted the holes as data.
+	known := f.inodes.get(c.nodeID)
+	isChanged := isRemoved || attributes.ChangeTime != known.changeTime
+	if isChanged || known.countsHolesAsData && attributes.getAllocatedBytes() < attributes.Size {
 		f.loop.invalidateInode(c.nodeID, false)
 	}
 	switch {

@@ -63,6 +63,8 @@ type cursor struct {
 	// isLost is set once the kernel has left the mount by a way that may lead back, such as another mount below it. A cursor that
 	// starts afterwards has mayBeMisplaced, since that GETATTR can be the return. Any directory can then be the end of the path.
 	isLost, mayBeMisplaced bool
+	// isRepetition is set if the last cursor had the same call. Its first GETATTR may then be an unexpected one of the last call.
+	isRepetition bool
 	// check is the purpose of the last GETATTR, and isAscent is set if that precedes a ".." above the start of a relative path.
 	check    checkKind
 	isAscent bool
@@ -72,7 +74,8 @@ type cursor struct {
 func (f *fileSystem) restartCursor(c call, k *cursor, current systemCall) checkKind {
 	paths := current.readPaths(c.threadID)
 	started := cursor{systemCall: current, pendingPaths: slices.Clip(paths), paths: paths, firstNodeID: c.nodeID}
-	started.isLost = k.systemCall == current && slices.Equal(k.paths, paths) && k.mayBeInProgress(c)
+	started.isRepetition = k.systemCall == current && slices.Equal(k.paths, paths)
+	started.isLost = started.isRepetition && k.mayBeInProgress(c)
 	started.mayBeMisplaced = started.isLost
 	*k = started
 	return f.enterPendingPath(c, k)
@@ -90,13 +93,24 @@ func (f *fileSystem) startsOtherCall(c call, k *cursor) bool {
 		f.isPathOf(paths[0].getStartLink(c.threadID), f.nodes.getNumber(c.nodeID))
 }
 
+// mayStartRepetition reports whether a GETATTR that fits the cursor can also be the first request of an equal call. The kernel
+// can end a call before the check of its result, and only stat(2) never sends a GETATTR that the cursor does not expect.
+func (k *cursor) mayStartRepetition(c call) bool {
+	return c.nodeID == k.firstNodeID && k.systemCall.kind != callStat && (k.isRepetition || k.check == checkResult)
+}
+
 // recordRefusal precedes the reply to a GETATTR. If the kernel may refuse that search, the next GETATTR may start a repetition.
 func (f *fileSystem) recordRefusal(c call, attributes *nodeAttributes) {
 	p := c.thread.plan
 	if p != nil && p.directoryID == 0 && (p.check == checkStart || p.check == checkSearch) &&
 		c.checkPermission(f.nodes.getNumber(c.nodeID), attributes, inode.PermissionExecute) != nil {
-		p.isLost, p.names, p.nextID, p.pendingPaths, p.steps = true, nil, 0, nil, p.steps[:0]
+		p.losePosition()
 	}
+}
+
+// losePosition makes the next GETATTR start a cursor that may be misplaced.
+func (p *plan) losePosition() {
+	p.isLost, p.names, p.nextID, p.pendingPaths, p.steps = true, nil, 0, nil, p.steps[:0]
 }
 
 // mayBeInProgress reports whether the walk may continue with a GETATTR that the cursor does not expect.

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"syscall"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
@@ -29,7 +31,8 @@ func (f *fileSystem) checkForbiddenRename(c call, attributes *nodeAttributes) er
 	case rename.source.matchLookup(c.thread.steps, source):
 		sourceView, isSourceCertain := f.getKernelOperand(source, target)
 		targetView, isTargetCertain := f.getKernelOperand(target, source)
-		if isSourceCertain && isTargetCertain && getRefusal(rename.flags, sourceView, targetView) != 0 {
+		if isSourceCertain && isTargetCertain && getRefusal(rename.flags, sourceView, targetView) != 0 ||
+			!sourceView.isDirectory && (rename.source.needsDirectory || rename.target.needsDirectory && rename.flags&unix.RENAME_EXCHANGE == 0) {
 			return nil // The kernel has refused an earlier call after these lookups.
 		}
 	case lookup.wasJustFound && target.nodeID == 0 && !lookup.isHandled && rename.isOntoItself():
@@ -41,7 +44,9 @@ func (f *fileSystem) checkForbiddenRename(c call, attributes *nodeAttributes) er
 	if lookup.isHandled == (c.nodeID == source.parentID) {
 		return nil
 	}
-	f.threads.endWalk(c.threadID)
+	if f.threads.endWalk(c.threadID); c.checkPermission(f.nodes.getNumber(c.nodeID), attributes, inode.PermissionExecute) != nil {
+		return nil // EACCES for the search precedes every other errno.
+	}
 	if refusal := f.readRefusal(c, rename.flags, source, target, true, maxRefusalAttempts); refusal != 0 {
 		return refusal
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // The kernel resolves ".." from its dentries, which keep the former parent of a working directory that another client has
-// moved. The mount refuses such a path. See journal/bugs/dotdot-resolves-to-former-parent.md.
+// moved. If relocateDirectory fails, the mount refuses such a path. See journal/bugs/dotdot-resolves-to-former-parent.md.
 
 var errFormerParent = fmt.Errorf("the directory has another parent: %w", syscall.ESTALE)
 
@@ -17,6 +17,9 @@ var errFormerParent = fmt.Errorf("the directory has another parent: %w", syscall
 func (f *fileSystem) checkPathAscent(c call, attributes *nodeAttributes) error {
 	if f.hasAscended(c) {
 		return syscall.ESTALE
+	}
+	if err := f.relocateDirectory(c, attributes.Parent); err != nil {
+		return err
 	}
 	f.recordMovedDirectory(c, attributes)
 	if p := c.thread.plan; p != nil && p.isAscent {

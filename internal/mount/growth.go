@@ -78,6 +78,27 @@ func (f *fileSystem) getStatAttributes(c call, number uint64) (nodeAttributes, e
 	return attributes, f.adoptVersion(c, file, &attributes)
 }
 
+// getHandleAttributes is getNodeAttributes for lseek(2) or a cached read, which then uses the kernel's size. A drop of the pages makes
+// the kernel discard this reply, so a larger size takes a notification. That would in turn discard a smaller one.
+func (f *fileSystem) getHandleAttributes(c call, number uint64) (nodeAttributes, error) {
+	file := f.files.find(number)
+	if file == nil || !file.pageVersion.mayHavePages.Load() {
+		return f.getNodeAttributes(c, number)
+	}
+	changeCount := file.reportedSize.getChangeCount()
+	attributes, err := f.getNodeAttributes(c, number)
+	if err != nil || attributes.Size == file.reportedSize.getRaisedSize() || attributes.Size < file.kernelSizes.getCurrent() {
+		return attributes, err
+	}
+	if err = f.waitForSizeLimit(c, file, &attributes, true); err == nil {
+		if file.hasPaddingBelow(attributes.Size) {
+			f.waitForPaddedReads(c, file, false)
+		}
+		f.raiseReportedSize(c.nodeID, file, &attributes, changeCount)
+	}
+	return attributes, err
+}
+
 // raiseReportedSize takes attributes whose read has begun at changeCount.
 func (f *fileSystem) raiseReportedSize(nodeID uint64, file *openFile, attributes *nodeAttributes, changeCount uint64) {
 	r, version := &file.reportedSize, sizeVersion{attributes.Size, attributes.ChangeTime}

@@ -65,6 +65,8 @@ type kernelInode struct {
 	changeTime, openedChangeTime int64
 	// hadPages is set once the kernel may have cached a page, which can outlast the last close.
 	hadPages bool
+	// countsHolesAsData is set if the last reply had no allocated bytes, as that of a listing.
+	countsHolesAsData bool
 }
 
 // inodeTable holds each kernelInode by node id.
@@ -88,6 +90,7 @@ func (t *inodeTable) recordEntry(nodeID, generation uint64) (replacementCount ui
 func (t *inodeTable) recordAttributes(nodeID uint64, attributes *nodeAttributes) {
 	t.update(nodeID, func(known kernelInode, found bool) (kernelInode, bool) {
 		known.size, known.changeTime, known.generation = attributes.Size, attributes.ChangeTime, cmp.Or(known.generation, attributes.view.Generation)
+		known.countsHolesAsData = attributes.view.Generation == 0
 		return known, found
 	})
 }

@@ -163,7 +163,15 @@ func (f *fileSystem) hasMark(file *openFile, space client.LockSpace) bool {
 }
 
 // GetLk implements fuse.RawFileSystem.
-func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) (status fuse.Status) {
+	f.repeatWhileClosing(in, func() bool {
+		status = f.findConflict(interrupt, in, out)
+		return status.Ok() && out.Lk.Typ != syscall.F_UNLCK
+	})
+	return status
+}
+
+func (f *fileSystem) findConflict(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		request := c.parseLockRequest(in)
 		var conflict lockfile.Range
@@ -179,16 +187,23 @@ func (f *fileSystem) GetLk(interrupt <-chan struct{}, in *fuse.LkIn, out *fuse.L
 	})
 }
 
-// SetLk implements fuse.RawFileSystem. It repeats a request whose conflict may be the lock of a closed descriptor.
-func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) fuse.Status {
-	status := f.attemptLock(interrupt, in, false)
-	for deadline, isClosing := time.Now().Add(releaseTimeout), true; status == fuse.EAGAIN && isClosing; {
+// SetLk implements fuse.RawFileSystem.
+func (f *fileSystem) SetLk(interrupt <-chan struct{}, in *fuse.LkIn) (status fuse.Status) {
+	f.repeatWhileClosing(in, func() bool {
+		status = f.attemptLock(interrupt, in, false)
+		return status == fuse.EAGAIN
+	})
+	return status
+}
+
+// repeatWhileClosing repeats a request whose conflict may be the lock of a closed descriptor.
+func (f *fileSystem) repeatWhileClosing(in *fuse.LkIn, attempt func() (hasConflict bool)) {
+	hasConflict := attempt()
+	for deadline, isClosing := time.Now().Add(releaseTimeout), true; hasConflict && isClosing; hasConflict = attempt() {
 		if isClosing = time.Now().Before(deadline) && f.hasMark(f.files.find(in.NodeId), client.LockSpaceClosing); isClosing {
 			time.Sleep(time.Millisecond)
 		}
-		status = f.attemptLock(interrupt, in, false)
 	}
-	return status
 }
 
 // attemptLock returns EAGAIN on a conflict. If isBlocking is set, the caller must call removeWaiter.

@@ -134,6 +134,10 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 	if reply, isAcquired := f.nodes.acquireUnmoved(request); isAcquired {
 		return reply
 	}
+	if f.relocations.threads.getOrZero(uint64(c.threadID)) { // Its alias must not prevent a later move.
+		request.excludedID, request.mayMove, request.isTemporary, request.isStat = 0, !lookup.isRetry, true, true
+		return f.nodes.acquire(request)
+	}
 	current, err := c.readSystemCall()
 	if !current.mayBe32Bit() && current.kind != callRename {
 		request.excludedID = 0

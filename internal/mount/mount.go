@@ -119,6 +119,7 @@ type fileSystem struct {
 	created     nodeMap[createdFile]
 	latestNames latestNameTable
 	cachedNames cachedNameTable
+	relocations relocationTable
 	files       fileTable
 	// writers holds the writable handles, if the mount has a data directory.
 	writers        nodeMap[*writer]

@@ -79,7 +79,9 @@ func (f *fileSystem) followPlan(c call, number uint64, isDirectory bool) error {
 	}
 	current, err := c.readSystemCall()
 	if p.check, p.isAscent, p.result = checkUnknown, false, (plannedStep{}); err == nil && current == p.systemCall && (!isDirectory || !f.startsOtherCall(c, &p.cursor)) {
-		p.check = f.advanceCursor(c, p)
+		if p.check = f.advanceCursor(c, p); p.mayStartRepetition(c) {
+			p.steps = p.steps[:0]
+		}
 	}
 	if p.check == checkUnknown {
 		if p.steps = p.steps[:0]; err != nil || !isDirectory || current.mayBe32Bit() {

@@ -29,7 +29,7 @@ func (f *fileSystem) openKernelInode(ctx context.Context, number uint64) (*os.Fi
 	result := make(chan error)
 	go func() {
 		var err error
-		descriptor, err = f.openPrivateName(number)
+		descriptor, err = f.openBelowRoot(fmt.Sprint(privateNamePrefix, number))
 		select {
 		case result <- err:
 		case <-ctx.Done():
@@ -44,10 +44,11 @@ func (f *fileSystem) openKernelInode(ctx context.Context, number uint64) (*os.Fi
 	}
 }
 
-// openPrivateName uses a second, detached mount of the connection if the mount point leads elsewhere.
-func (f *fileSystem) openPrivateName(number uint64) (*os.File, error) {
+// openBelowRoot is openPath for a path from the root of the mount. It uses a second, detached mount of the connection if the mount
+// point leads elsewhere.
+func (f *fileSystem) openBelowRoot(path string) (*os.File, error) {
 	if device, _ := getDevice(f.mountPoint); device == f.device.Load() {
-		return openPath(f.getPrivatePath(number))
+		return openPath(f.mountPoint + "/" + path)
 	}
 	var root int
 	var err error
@@ -55,7 +56,7 @@ func (f *fileSystem) openPrivateName(number uint64) (*os.File, error) {
 		return nil, cmp.Or(closeError, err)
 	}
 	defer unix.Close(root)
-	return openPath(fmt.Sprintf("/proc/self/fd/%d/%s%d", root, privateNamePrefix, number))
+	return openPath(fmt.Sprintf("/proc/self/fd/%d/%s", root, path))
 }
 
 func (f *fileSystem) getPrivatePath(number uint64) string {

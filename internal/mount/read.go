@@ -34,7 +34,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 		var data []byte
 		file := f.files.find(in.NodeId)
 		defer file.recordTransfer(time.Now())
-		if !isDirectRead(in) {
+		if f.endReturnedAppend(c.ctx, file); !isDirectRead(in) {
 			data, err = f.readPages(c, file, in, buffer[:in.Size])
 		} else {
 			data, err = f.readDirectly(c, file, in, buffer[:in.Size])
@@ -125,9 +125,10 @@ const holeAlignment = 4096
 // Lseek implements fuse.RawFileSystem, for SEEK_DATA and SEEK_HOLE.
 func (f *fileSystem) Lseek(interrupt <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
+		file, offset := f.files.find(in.NodeId), int64(in.Offset)
+		file.endSplitAppend(file.splitAppend.Load()) // The caller holds the lock of the inode, so no write is in progress.
 		attributes, err := f.fetchOpenAttributes(c.ctx, in.NodeId)
 		attributes, err = f.checkGeneration(c, attributes, err)
-		file, offset := f.files.find(in.NodeId), int64(in.Offset)
 		shared := file.contents.Load()
 		ctx, cancel := f.applyTimeout(c.ctx)
 		defer cancel()

@@ -208,7 +208,8 @@ func (f *fileSystem) keepInodeOfSource(c call, lookup *lastLookup) bool {
 	}
 	current, _ := c.readSystemCall()
 	rename := current.readRename(c.threadID)
-	if rename == nil {
+	// The kernel refuses a slash after any other type by itself, so former may belong to an earlier call.
+	if rename == nil || (!former.isDirectory() || !lookup.attributes.IsDirectory()) && (rename.source.needsDirectory || rename.target.needsDirectory) {
 		return false
 	}
 	if isMatch, mayBeFirst := rename.matchLookups(c.thread.steps, former, lookup.getStep()); !isMatch || mayBeFirst {

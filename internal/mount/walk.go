@@ -37,13 +37,15 @@ type walkPath struct {
 	// descriptor is the directory of a relative path, or AT_FDCWD.
 	descriptor int32
 	isAbsolute bool
+	// needsDirectory is set if the path ends with "/" or "/.".
+	needsDirectory bool
 	// directories holds the components before name, without ".".
 	directories []string
 	name        string
 }
 
 func parseWalkPath(threadID uint32, descriptor int32, path string) walkPath {
-	parsed := walkPath{threadID: threadID, descriptor: descriptor, isAbsolute: strings.HasPrefix(path, "/")}
+	parsed := walkPath{threadID: threadID, descriptor: descriptor, isAbsolute: strings.HasPrefix(path, "/"), needsDirectory: strings.HasSuffix(strings.TrimSuffix(path, "."), "/")}
 	components := slices.DeleteFunc(splitPath(path), func(component string) bool { return component == "." })
 	if last := len(components) - 1; last >= 0 {
 		parsed.directories, parsed.name = components[:last], components[last]

@@ -32,5 +32,17 @@ Following a link above the start of a relative path takes one more read per `..`
 
 ## Test
 
-`TestDotDotDoesNotReachFormerParent`, `TestDotDotLeavesMovedBindMount`, `TestDotDotSucceedsBesideRenamesOfTheSameMount`,
-`TestKnownBugDotDotOfMovedDirectoryMissesNewParent`.
+`TestDotDotDoesNotReachFormerParent`, `TestDotDotLeavesMovedBindMount`, `TestDotDotSucceedsBesideRenamesOfTheSameMount`.
+
+## The walk of the new path
+
+That walk is now built, and works. A GETATTR that finds another parent, and follows no lookup of that directory, waits while a thread of the mount lists the new ancestors and opens the new path. The
+kernel moves the dentry, and `..` then succeeds in the new parent, also for a caller that the mount cannot inspect. `getcwd` is right from then on. The thread counts as a `stat`, so a failed move leaves no alias behind.
+The parent check of a mutation starts no walk, since its caller holds locks that the walk needs.
+
+It costs a listing of each new ancestor, once for each move of a directory that is in use. A request waits for at most 5 s, and a failure is not repeated for 30 times its duration.
+`TestDotDotOfMovedDirectoryReachesNewParent`.
+
+The refusal above remains for a directory that has left the mount, while renames keep the kernel's locks, and if the new path already has an alias. An invisible caller's lookup always gets one. Replacing that alias would
+delete the working directory of whoever uses it. `TestKnownBugInvisibleDotDotReachesFormerParent`. `getcwd` sends no request, and a directory's attributes do not show a new name in the same parent:
+`TestKnownBugMovedDirectoryKeepsFormerPath`.

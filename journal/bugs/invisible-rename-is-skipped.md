@@ -29,3 +29,14 @@ A table entry for each file that such callers have looked up. In that second, `c
 ## Test
 
 `TestRenameOutsideThePIDNamespaceIsNotSkipped`.
+
+## Why the rest remains
+
+The two lookups of such a rename equal those of two `open` calls, of `a` before the other client's move and of `b` after it. Both opens need the one node that has the file's pages, and for one node the kernel
+skips the rename. An alias that lasts until an `open` refuses it would close only the stall of 1 s. It was not built, because inotify watches and `O_PATH` descriptors of every moved file would then get the alias
+for good. `TestKnownBugInvisibleRenameIsSkipped` opens the target in a loop.
+
+## 32-bit programs
+
+An independent tester, a model, found that two i386 programs both renamed one file, for 72 of 600 jobs. Their system call is readable but has another number, so it passed for neither a rename nor an unknown call.
+Such a caller now gets the alias of an unknown one: 0 of 600. `TestRenameOf32BitProgramIsNotSkipped`.

@@ -33,3 +33,8 @@ A refused non-blocking request makes two attempts. It takes up to 250 ms just af
 
 `TestLateReleaseEndsOnlyItsOwnLocks`, `TestLockWaitsForReleaseOfClosedDescriptor`, `TestWaitingReleasesDoNotBlockOtherFiles`,
 `TestKnownBugFlockOutlivesClose`
+
+## `F_GETLK`
+
+It did not wait for the RELEASE, and so reported the lock of a closed descriptor. It now repeats as a non-blocking request does, which costs a second query for each conflict.
+`TestLockQueryWaitsForReleaseOfClosedDescriptor`. xfstests generic/478, which first showed it, was not run again.

@@ -18,4 +18,4 @@ A `stat`, a read and a poll [drop the pages of a former version](../mount-page-c
 
 ## Test
 
-`TestStoreAfterOtherOverwriteIsComplete`.
+`TestStoreAfterOtherOverwriteIsComplete`. `TestKnownBugStoreOfFormerValueIsLost` has what remains: a store within the second before the poll, without a lock or a `stat`.

@@ -47,3 +47,14 @@ Of 20 mounts that were killed in `process_vm_writev` or `process_vm_readv`, none
 Two more ideas were rejected on paper. A pinned page is dirty, so its drop follows a write-back with no changed byte, and the mount could fail the invisible reads that
 overlap one. But a program that stores zeros over zeros causes the same two requests, and its neighbours' reads must succeed. Delaying that write-back, and then fetching the
 page with `NOTIFY_RETRIEVE`, needs the end of a read whose request has not been sent yet.
+
+## Cached handles for only some files
+
+A further attempt gave an invisible caller a cached handle only if it opens for reading a file that this mount has open for reading and writing. The `mmap` of such a handle drops nothing.
+
+| Variant, two runs each | The test of the known bug | Reads of a growing and truncated log that had zeros |
+|---|---|---|
+| Direct handles | Lost pages in both | 0 of 137 |
+| Cached handles for those files | Lost none | 88 of 108 |
+
+It was discarded: plain reads of a log would return wrong bytes, and the `mmap` of a writable or an earlier descriptor would still drop the pages.

@@ -22,4 +22,4 @@ a new lookup, which must get `ENOENT`.
 
 ## Test
 
-`TestKnownBugRenameBesideStatBreaksGetcwd`.
+`TestKnownBugRenamedDirectoryLosesItsPath`.

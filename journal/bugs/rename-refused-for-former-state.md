@@ -29,4 +29,4 @@ None.
 
 ## Test
 
-`TestKnownBugRenameOutsideThePIDNamespaceIsRefused`.
+`TestKnownBugInvisibleRenameFailsForFormerState`.

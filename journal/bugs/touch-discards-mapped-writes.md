@@ -50,3 +50,6 @@ be a stale `stat`. A reply that the kernel does not store would still lose store
 the lock, and keeps the bound.
 
 `TestLockKeepsSizeBesideStarvedInvisibleTruncation`, `TestInvisibleSetxattrOfMappedFileLosesNoStore`. The refusal of a READ has no test.
+
+For that unprivileged mount, a descriptor of its root would reach the lock. But it keeps `umount` from succeeding, and cannot be opened once the mount point is covered. Without the bound, each lock of the file would wait until the next write.
+Neither was built, and the case has no test: it needs a `/dev/fuse` that every user may open.

@@ -6,7 +6,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -41,20 +40,6 @@ func TestOffsetAfterAppendMissesOtherMounts(t *testing.T) {
 	requireText(t, "ab", file.Name())
 }
 
-func TestMappingReturnsPaddingWithoutRequest(t *testing.T) {
-	f := startSerialFixture(t)
-	m, otherPath := f.mount("--http-listen", "127.0.0.1:0"), f.mount().Path("log")
-	writeFile(t, otherPath, "a")
-	mapping, err := unix.Mmap(int(openFile(t, m.Path("log"), os.O_RDONLY).Fd()), 0, 2, unix.PROT_READ, unix.MAP_SHARED)
-	require.NoError(t, err)
-	defer func() { require.NoError(t, unix.Munmap(mapping)) }()
-	require.NoError(t, unix.Mlock(mapping))
-	require.NoError(t, writeDurably(otherPath, os.O_APPEND, "b"))
-	callCount := readCounter(t, m, "calls_total")
-	require.Equal(t, "a\x00", string(mapping))
-	require.Equal(t, callCount, readCounter(t, m, "calls_total"))
-}
-
 func TestExitingJobWaitsForItsCommit(t *testing.T) {
 	terminateJob(t, 0, func(job *os.Process, exited <-chan error) {
 		time.Sleep(500 * time.Millisecond)
@@ -64,18 +49,6 @@ func TestExitingJobWaitsForItsCommit(t *testing.T) {
 	})
 }
 
-func TestDotDotOfMovedDirectoryMissesNewParent(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startFixture(t)
-	m, invisible := f.mount(), f.mountInPIDNamespace()
-	runScript(t, `cd "$1"; mkdir -p old/work new; touch new/x`, m.Directory)
-	directories := []*os.File{openFile(t, m.Path("old/work"), os.O_RDONLY), openFile(t, invisible.Path("old/work"), os.O_RDONLY)}
-	require.NoError(t, f.openFileSystem().Rename(t.Context(), "old/work", "new/work"))
-	for index, directory := range directories {
-		require.ErrorIs(t, unix.Fstatat(int(directory.Fd()), "../x", &unix.Stat_t{}, 0), []error{unix.ESTALE, unix.ENOENT}[index])
-	}
-}
-
 func TestDirectoryFlockCoversOneMount(t *testing.T) {
 	f := startFixture(t)
 	lock := func() error {
@@ -83,44 +56,6 @@ func TestDirectoryFlockCoversOneMount(t *testing.T) {
 	}
 	require.NoError(t, lock())
 	require.NoError(t, lock())
-}
-
-func TestMovedDirectoryKeepsFormerPathUntilLookup(t *testing.T) {
-	f := startFixture(t)
-	m := f.mount()
-	require.NoError(t, os.Mkdir(m.Path("old"), 0o755))
-	directory := openFile(t, m.Path("old"), os.O_RDONLY)
-	require.NoError(t, f.openFileSystem().Rename(t.Context(), "old", "new"))
-	require.Equal(t, m.Path("old"), readDescriptorPath(t, directory))
-	getStatus(t, m.Path("new"))
-	require.Equal(t, m.Path("new"), readDescriptorPath(t, directory))
-}
-
-// The source and the target never exist together. The caller may change nothing, so EACCES stands for success.
-func TestInvisibleRenameCanFailForFormerState(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startFixture(t)
-	m, other := f.mountInPIDNamespace(), f.openFileSystem()
-	writeFile(t, m.Path("a"), "")
-	defer startLoops(t, func() error {
-		return errors.Join(other.Rename(t.Context(), "a", "b"), other.Rename(t.Context(), "b", "a"))
-	})()
-	repeatUnprivileged(t, func() {
-		err := unix.Renameat2(unix.AT_FDCWD, m.Path("a"), unix.AT_FDCWD, m.Path("b"), unix.RENAME_NOREPLACE)
-		require.Contains(t, []error{syscall.ENOENT, syscall.EACCES, syscall.EEXIST}, err)
-	})
-}
-
-func TestFchmodUsesFormerOwnerUntilStat(t *testing.T) {
-	skipUnlessRoot(t)
-	f := startFixture(t)
-	file := openFile(t, f.mount().Path("file"), os.O_RDWR|os.O_CREATE)
-	require.NoError(t, os.Chown(f.mount().Path("file"), ownerID, ownerID))
-	runAs(t, ownerID, ownerID, nil, func() {
-		require.ErrorIs(t, file.Chmod(0o600), syscall.EPERM)
-		getOpenStatus(t, file)
-		require.NoError(t, file.Chmod(0o600))
-	})
 }
 
 func TestInvisibleOverwriteOfOtherAppendIsInterruptedOnce(t *testing.T) {
@@ -176,11 +111,6 @@ func TestInvisibleCallOnReplacedNameIsStaleOnlyForChanges(t *testing.T) {
 	}))
 }
 
-func TestFlockOutlivesCloseUntilRelease(t *testing.T) {
-	_, err := lockAfterClose(t, time.Minute)
-	require.ErrorIs(t, err, syscall.EAGAIN)
-}
-
 func TestStatThroughDotDotWaitsForTransactionOfAncestor(t *testing.T) {
 	m, _ := startWithUnfinishedTransaction(t)
 	require.ErrorIs(t, unix.Stat(m.Path("../"+filepath.Base(m.Directory)+"/file"), &unix.Stat_t{}), syscall.ETIMEDOUT)
@@ -189,14 +119,4 @@ func TestStatThroughDotDotWaitsForTransactionOfAncestor(t *testing.T) {
 func TestAnySignalInterruptsInvisibleCallInOutage(t *testing.T) {
 	_, err := makeDirectoryInOutage(t, "60s")
 	require.ErrorIs(t, err, syscall.EINTR)
-}
-
-func TestDirectoryRenamedBesideStatHasItsPathAfterLookup(t *testing.T) {
-	require.NoError(t, renameBesideStat(t, func(directory *os.File) error {
-		expected := strings.Replace(directory.Name(), "/old/", "/new/", 1)
-		require.Contains(t, []string{expected, expected + " (deleted)"}, readDescriptorPath(t, directory))
-		getStatus(t, expected)
-		require.Equal(t, expected, readDescriptorPath(t, directory))
-		return nil
-	}))
 }

@@ -9,15 +9,17 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
 func TestDotDotDoesNotReachFormerParent(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
-	m := f.mount()
+	m, other := f.mountSubdirectory(), f.openFileSystem()
 	runScript(t, `cd "$1"; mkdir -p old/work/sub new; touch old/x new/x old/work/x; ln -s ../x old/work/link`, m.Directory)
 	work, sub := int(openFile(t, m.Path("old/work"), os.O_RDONLY).Fd()), int(openFile(t, m.Path("old/work/sub"), os.O_RDONLY).Fd())
-	require.NoError(t, f.openFileSystem().Rename(t.Context(), "old/work", "new/work"))
+	require.NoError(t, other.Rename(t.Context(), "inside/old/work", "work"))
 	var status unix.Stat_t
 	for _, path := range []string{"..", "../x", "sub/../../x", "link"} {
 		require.ErrorIs(t, unix.Fstatat(work, path, &status, 0), syscall.ESTALE, path)
@@ -29,9 +31,37 @@ func TestDotDotDoesNotReachFormerParent(t *testing.T) {
 	require.NoError(t, errors.Join(err, unix.Fstatat(work, "link", &status, unix.AT_SYMLINK_NOFOLLOW), unix.Fstat(work, &status),
 		unix.Fstatat(work, "sub/../x", &status, 0), unix.Fstatat(sub, "../x", &status, 0), unix.Symlinkat("../x", work, "second")))
 
+	require.NoError(t, other.Rename(t.Context(), "work", "inside/new/work"))
 	expected := getStatus(t, m.Path("new/work/../x")).Ino // This lookup moves the dentry.
 	require.NoError(t, unix.Fstatat(work, "../x", &status, 0))
 	require.Equal(t, expected, status.Ino)
+}
+
+// mountSubdirectory mounts /inside. No lookup can move the dentry of a directory that has left it.
+func (f fixture) mountSubdirectory() *harness.Mount {
+	require.NoError(f.T, getError(f.openFileSystem().Mkdir(f.T.Context(), "inside", 0o755)))
+	return f.StartMount(fileSystemName+":/inside", "--data-dir", f.dataDirectory)
+}
+
+func TestDotDotOfMovedDirectoryReachesNewParent(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	subdirectory, other := f.mountSubdirectory(), f.mount()
+	for index, root := range []string{subdirectory.Directory, f.mount().Path("inside"), f.mountInPIDNamespace().Path("inside")} {
+		root, otherRoot := fmt.Sprint(root, "/", index), other.Path(fmt.Sprint("inside/", index))
+		runScript(t, `mkdir "$1"; cd "$1"; mkdir -p old/first old/second/sub old/third new/deep; touch old/x new/deep/x; ln -s ../x old/third/link`, otherRoot)
+		first, sub, third := openFile(t, root+"/old/first", os.O_RDONLY), openFile(t, root+"/old/second/sub", os.O_RDONLY), openFile(t, root+"/old/third", os.O_RDONLY)
+		runScript(t, `cd "$1"; mv old/first old/second new/deep; mv old/third new/deep/renamed`, otherRoot)
+		for directory, path := range map[*os.File]string{sub: "../../x", third: "link"} {
+			var status unix.Stat_t
+			require.NoError(t, unix.Fstatat(int(directory.Fd()), path, &status, 0), path)
+			require.Equal(t, getStatus(t, otherRoot+"/new/deep/x").Ino, status.Ino, path)
+		}
+		require.Equal(t, root+"/new/deep/renamed", readDescriptorPath(t, third))
+		require.NoError(t, unix.Unlinkat(int(first.Fd()), "../x", 0))
+		requireAbsent(t, otherRoot+"/new/deep/x")
+		getStatus(t, otherRoot+"/old/x")
+	}
 }
 
 func TestDotDotLeavesMovedBindMount(t *testing.T) {
@@ -79,15 +109,15 @@ func TestDotDotSucceedsAfterRenameBesideStat(t *testing.T) {
 	require.NoError(t, renameBesideStat(t, func(directory *os.File) error { return unix.Fstatat(int(directory.Fd()), "../x", &unix.Stat_t{}, 0) }))
 }
 
-// openMovedDirectoryWithLinks returns the descriptor of a directory that another client has moved. Only its former parent contains x.
+// openMovedDirectoryWithLinks returns the descriptor of a directory that another client has moved out of the mount. Only its former parent contains x.
 func openMovedDirectoryWithLinks(t *testing.T) int {
 	skipUnlessRoot(t)
 	f := startFixture(t)
-	m := f.mount()
-	runScript(t, `cd "$1"; mkdir -p old/work/a/b/c new; touch old/x; cd old/work; touch x a/x
+	m := f.mountSubdirectory()
+	runScript(t, `cd "$1"; mkdir -p old/work/a/b/c; touch old/x; cd old/work; touch x a/x
 		ln -s a/b/c deep; ln -s . self; ln -s ../.. a/b/top; ln -s top/../x a/b/chain`, m.Directory)
 	work := int(openFile(t, m.Path("old/work"), os.O_RDONLY).Fd())
-	require.NoError(t, f.openFileSystem().Rename(t.Context(), "old/work", "new/work"))
+	require.NoError(t, f.openFileSystem().Rename(t.Context(), "inside/old/work", "work"))
 	return work
 }
 

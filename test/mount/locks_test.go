@@ -96,6 +96,21 @@ func TestLockWaitsForReleaseOfClosedDescriptor(t *testing.T) {
 	}
 }
 
+func TestLockQueryWaitsForReleaseOfClosedDescriptor(t *testing.T) {
+	f, storage := startFaultyFixture(t)
+	m := f.mount()
+	holder, contender := openFile(t, m.Path("lock"), os.O_CREATE), openFile(t, f.mount().Path("lock"), os.O_RDONLY)
+	require.NoError(t, setRangeLock(holder, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 0))
+	resume := storage.delayReleases(t, m)
+	defer resume()
+	start, query := time.Now(), unix.Flock_t{Type: unix.F_WRLCK}
+	require.NoError(t, holder.Close())
+	defer time.AfterFunc(100*time.Millisecond, resume).Stop()
+	if require.NoError(t, unix.FcntlFlock(contender.Fd(), unix.F_OFD_GETLK, &query)); query.Type != unix.F_UNLCK {
+		require.GreaterOrEqual(t, time.Since(start), 250*time.Millisecond, "F_OFD_GETLK reported the lock early")
+	}
+}
+
 func TestWaitingReleasesDoNotBlockOtherFiles(t *testing.T) {
 	f, storage := startFaultyFixture(t)
 	m := f.mount()

@@ -143,6 +143,18 @@ func (f fixture) openContents() *contents.FileSystem {
 
 const largeReadLength = 2_500_000
 
+// newOverwriter returns a function that replaces all bytes of a file in one commit. A mount may commit a part of a large write.
+func (f fixture) newOverwriter(path string) func() error {
+	writer, err := f.openContents().OpenFile(f.T.Context(), path, os.O_WRONLY|os.O_SYNC, 0)
+	require.NoError(f.T, err)
+	f.T.Cleanup(writer.Release)
+	var version byte
+	return func() error {
+		version++
+		return writer.WriteAt(f.T.Context(), bytes.Repeat([]byte{version}, largeReadLength), 0)
+	}
+}
+
 func requireOneVersion(t *testing.T, data []byte) {
 	t.Helper()
 	require.Len(t, data, largeReadLength)
@@ -170,15 +182,8 @@ func TestLargeReadAfterOverwriteHasOneVersion(t *testing.T) {
 func TestLargeReadBesideOverwritesHasOneVersion(t *testing.T) {
 	f := startFixture(t)
 	writeFile(t, f.mount().Path("file"), strings.Repeat("0", largeReadLength))
-	writer, err := f.openContents().OpenFile(t.Context(), "file", os.O_WRONLY|os.O_SYNC, 0) // A mount may commit a part of a large write.
-	require.NoError(t, err)
-	defer writer.Release()
-	file, buffer, version := openFile(t, f.mount().Path("file"), os.O_RDONLY), make([]byte, largeReadLength), 0
-	descriptor := int(file.Fd())
-	defer startLoops(t, func() error {
-		version++
-		return writer.WriteAt(t.Context(), bytes.Repeat([]byte{byte(version)}, largeReadLength), 0)
-	}, func() error { return unix.Fstat(descriptor, &unix.Stat_t{}) })()
+	descriptor, buffer := int(openFile(t, f.mount().Path("file"), os.O_RDONLY).Fd()), make([]byte, largeReadLength)
+	defer startLoops(t, f.newOverwriter("file"), func() error { return unix.Fstat(descriptor, &unix.Stat_t{}) })()
 	var vectors [][]byte
 	for start := 0; start < len(buffer); start += 2500 {
 		vectors = append(vectors, buffer[start:][:2500])
@@ -212,4 +217,21 @@ func TestLogIsCopiedBesideOwnTruncations(t *testing.T) {
 		_, err = readWithSendfile(t, file)
 		return err
 	}))
+}
+
+func TestSeekFindsEndBesideDropsOfPages(t *testing.T) {
+	f := startFixture(t)
+	otherPath := f.mount().Path("log")
+	writeFile(t, otherPath, "x")
+	path := f.mount().Path("log")
+	file, reader := openFile(t, path, os.O_RDONLY), int(openFile(t, path, os.O_RDONLY).Fd())
+	require.Equal(t, "x", readMapping(t, mapForReading(t, file, 1)))
+	read := func() error { return getError(unix.Pread(reader, make([]byte, 1), 1<<20)) }
+	defer startLoops(t, read, read)()
+	for expected := int64(2); expected < 300; expected++ {
+		require.NoError(t, writeDurably(otherPath, os.O_APPEND, "x"))
+		offset, err := file.Seek(0, io.SeekEnd)
+		require.NoError(t, err)
+		require.Equal(t, expected, offset)
+	}
 }
