@@ -103,6 +103,7 @@ func TestLockQueryWaitsForReleaseOfClosedDescriptor(t *testing.T) {
 	require.NoError(t, setRangeLock(holder, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 0))
 	resume := storage.delayReleases(t, m)
 	defer resume()
+	getOpenStatus(t, holder) // Its request follows those of the reads.
 	start, query := time.Now(), unix.Flock_t{Type: unix.F_WRLCK}
 	require.NoError(t, holder.Close())
 	defer time.AfterFunc(100*time.Millisecond, resume).Stop()
