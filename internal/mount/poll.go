@@ -92,7 +92,9 @@ func (f *fileSystem) refreshPolledFile(file *openFile) {
 	defer file.refresh.mutex.Unlock()
 	// The size comes first, since a notification makes the kernel discard the reply to a concurrent lseek(2).
 	if attributes, _ := convertInfo(shared.Info(), nil); file.kernelSizes.reduceUpperBound(attributes.Size) {
-		f.lowerKernelSize(c.ctx, 0, file, &attributes)
+		ctx, cancel := context.WithTimeout(c.ctx, maxReplyDelay) // Writes wait meanwhile, and an outage must not stop them.
+		defer cancel()
+		f.lowerKernelSize(ctx, 0, file, &attributes)
 	}
 	f.notifyKernel(c, file, truncationCount, false)
 }
