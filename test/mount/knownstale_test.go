@@ -2,6 +2,7 @@ package mount
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -111,7 +112,7 @@ func renameInvisibly(t *testing.T, flags uint, opensTarget bool, isViolation fun
 	defer startLoops(t, loops...)()
 	repeatUnprivileged(t, func() {
 		if err := unix.Renameat2(unix.AT_FDCWD, m.Path("a"), unix.AT_FDCWD, m.Path("b"), flags); isViolation(err) {
-			violation = fmt.Errorf("the rename gave %#v", err)
+			violation = cmp.Or(err, errors.New("the rename reported success"))
 		} else {
 			require.Contains(t, []error{syscall.ENOENT, syscall.EACCES}, err)
 		}
