@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -14,6 +15,12 @@ import (
 
 // ErrLost means that the store has released a lock while its owner still runs.
 var ErrLost = errors.New("the lock was lost")
+
+// isOnLocalDisk reports whether the page cache of a file is known to be current. O_DIRECT would first write a slot to the disk.
+func isOnLocalDisk(descriptor int) bool {
+	var status unix.Statfs_t
+	return unix.Fstatfs(descriptor, &status) == nil && slices.Contains([]int64{unix.EXT4_SUPER_MAGIC, unix.XFS_SUPER_MAGIC, unix.BTRFS_SUPER_MAGIC}, status.Type)
+}
 
 // readUncachedSlots is readSlots past the page cache, which an NFS client would use without asking its server.
 func (f *File) readUncachedSlots() (slots [reservedLength]byte, err error) {
@@ -27,7 +34,9 @@ func (f *File) readUncachedSlots() (slots [reservedLength]byte, err error) {
 		return slots, err
 	}
 	controlError := connection.Control(func(descriptor uintptr) {
-		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT) // Storage that refuses it has no cache to bypass.
+		if !isOnLocalDisk(int(descriptor)) {
+			_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT) // Storage that refuses it has no cache to bypass.
+		}
 		_, err = unix.Pread(int(descriptor), aligned, 0)
 		if _, _ = unix.FcntlInt(descriptor, unix.F_SETFL, 0); errors.Is(err, syscall.EINVAL) { // The alignment is too small.
 			_, err = unix.Pread(int(descriptor), aligned, 0)
