@@ -95,8 +95,9 @@ func (x *exchange) setChange(change *AttributeChange) error {
 	encoded.Fields, encoded.Mode, encoded.Uid, encoded.Gid = encodeFields(fields), change.Mode, change.UID, change.GID
 	encoded.Size, encoded.ExpectedChangeTime, encoded.ExpectedModifyTime = change.Size, change.ExpectedChangeTime, change.ExpectedModifyTime
 	if encoded.Tolerance = nil; change.Tolerance != nil {
-		encoded.Tolerance = &pb.ContentsTolerance{TruncationId: change.Tolerance.TruncationID, MaxChangeTime: change.Tolerance.MaxChangeTime}
+		encoded.Tolerance = &pb.ContentsTolerance{TruncationId: change.Tolerance.TruncationID, ExtentsDigest: change.Tolerance.ExtentsDigest, Version: change.Tolerance.Version}
 	}
+	encoded.TurnMilliseconds = uint32(min(max(change.Turn.Milliseconds(), 0), math.MaxUint32))
 	if fields&FieldAccessTime != 0 {
 		encoded.AccessTime = toNanoseconds(change.AccessTime)
 	}

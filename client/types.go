@@ -122,15 +122,21 @@ type AttributeChange struct {
 	ExpectedChangeTime int64
 	// ExpectedModifyTime is the same for Attributes.ModifyTime, which fewer calls change.
 	ExpectedModifyTime int64
-	// Tolerance, unless it is nil, admits the change although these times or ExtentChange.ExpectedVersion differ. It has no
-	// effect before cluster version 4.
+	// Tolerance, unless it is nil, admits the change although these times or ExtentChange.ExpectedVersion differ. Turn, in an
+	// ExtentChange, asks the package contents of other clients to delay their changes of the file until the next version, or for
+	// about that time. Neither has an effect before cluster version 4.
 	Tolerance *ContentsTolerance
+	Turn      time.Duration
 }
 
-// ContentsTolerance matches a file that has the ContentsView.TruncationID, and an Attributes.ChangeTime of at most MaxChangeTime.
+// ContentsTolerance names the part of a ContentsView on which a change depends.
 type ContentsTolerance struct {
+	// TruncationID and ExtentsDigest are for ExtentWrite and ExtentAppend. The digest is the sum of Extent.Hash of the extents
+	// that the change replaces, each limited to one written range.
 	TruncationID  uint32
-	MaxChangeTime int64
+	ExtentsDigest uint64
+	// Version is for a change of attributes.
+	Version uint64
 }
 
 // Node describes an inode to create.

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents/object"
@@ -38,8 +37,8 @@ func (e *supersededError) Error() string {
 func (e *supersededError) Unwrap() error { return syscall.EIO }
 
 // abandonWrites records the departure of writer from its batches, and from the write-backs that includesWriteBack selects. Those
-// belong to no one handle. It requires mutex. The writer's caller must not return before the result.
-func (s *inodeState) abandonWrites(writer *handle, includesWriteBack func(*batch) bool) (toleranceEnd time.Time) {
+// belong to no one handle. It requires mutex.
+func (s *inodeState) abandonWrites(writer *handle, includesWriteBack func(*batch) bool) {
 	s.sealQueue()
 	own := &departure{base: s.view, handles: []*handle{writer}}
 	shared := &departure{base: s.view, handles: slices.Collect(maps.Keys(s.handles))}
@@ -55,11 +54,7 @@ func (s *inodeState) abandonWrites(writer *handle, includesWriteBack func(*batch
 			b.departures = map[*handle]*departure{}
 		}
 		b.departures[owner] = added
-		if end := b.endTolerance(); end.After(toleranceEnd) {
-			toleranceEnd = end
-		}
 	}
-	return toleranceEnd
 }
 
 // advanceDepartures adds a change of this FileSystem to the bases, and returns their count. It requires mutex.

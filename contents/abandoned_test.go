@@ -75,8 +75,7 @@ func TestChangeInTransitDoesNotUndoTheRetry(t *testing.T) {
 	}
 }
 
-// No caller waits for the end of a tolerance of such an attempt.
-func TestAbandonedWriteThatIsPlannedAgainToleratesNoChange(t *testing.T) {
+func TestAbandonedWriteThatIsPlannedAgainDoesNotUndoTheRetry(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		m := f.addMachine(contents.Config{})
 		file, retry := f.open(m), f.open(f.observer)
@@ -216,12 +215,48 @@ func TestBusyFileDoesNotStarveADistantClient(t *testing.T) {
 	})
 }
 
-func TestAppendsOfTwoClientsDoNotRefuseEachOther(t *testing.T) {
+func TestChangesThatDoNotConflictDoNotRefuseEachOther(t *testing.T) {
+	for _, name := range []string{"write", "append"} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				m := f.addMachine(contents.Config{})
+				file, other := f.open(m), f.open(f.observer)
+				f.commit(file, "former bytes", 2)
+				f.commit(other, "other", 6)
+				require.EqualValues(t, 1, m.countRequests(func() { require.NoError(t, jobChanges[name](f.ctx, file)) }))
+			})
+		})
+	}
+}
+
+func TestTurnOfAClientThatHasEndedExpires(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
-		m := f.addMachine(contents.Config{})
-		file, other := f.open(m), f.open(f.observer)
-		require.NoError(t, jobChanges["append"](f.ctx, other))
-		require.EqualValues(t, 1, m.countRequests(func() { require.NoError(t, jobChanges["append"](f.ctx, file)) }))
+		file := f.open(f.addMachine(contents.Config{}))
+		change := client.ExtentChange{Kind: client.ExtentWrite, Attributes: client.AttributeChange{Turn: time.Second}}
+		require.NoError(t, getError(f.observer.metadata.ChangeExtents(f.ctx, file.Info().Inode, change)))
+		startedAt := time.Now()
+		require.NoError(t, jobChanges["append"](f.withTimeout(2*time.Second), file))
+		require.GreaterOrEqual(t, time.Since(startedAt), time.Second)
+	})
+}
+
+func TestEachOfManyWritersOfOneRangeCommits(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		var group sync.WaitGroup
+		defer group.Wait()
+		end := time.Now().Add(8 * time.Second)
+		for index := range 16 {
+			m := f.addMachine(contents.Config{})
+			file, delay := f.open(m), time.Millisecond<<max(index-9, 1)
+			for _, server := range f.Servers() {
+				f.Network.SetLinkDelay(m.host, server.Name, delay, delay)
+			}
+			group.Go(func() {
+				for ; time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
+					assert.NoError(t, jobChanges["write"](f.withTimeout(6*time.Second), file), "delay %v", delay)
+				}
+			})
+		}
 	})
 }
 

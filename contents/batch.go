@@ -102,8 +102,6 @@ type batch struct {
 	departures map[*handle]*departure
 	// isOverdue is set once CommitChanges has returned before the commit of this kindMerge.
 	isOverdue bool
-	// toleranceEnd is the time until which another client's change does not refuse an attempt that may be in transit.
-	toleranceEnd time.Time
 
 	// With isAwaited, the batch is sealed as soon as it is the first of the queue.
 	isSealed, isAwaited bool
@@ -173,14 +171,6 @@ func (b *batch) findSegments(start, end uint64) (first, last int) {
 	}
 	return sort.Search(len(b.segments), func(index int) bool { return b.segments[index].getEnd() > start }),
 		sort.Search(len(b.segments), func(index int) bool { return b.segments[index].offset >= end })
-}
-
-// endTolerance cancels the attempt that is in transit, and returns toleranceEnd. A resent attempt could meet the clock of another leader.
-func (b *batch) endTolerance() time.Time {
-	if b.interrupt != nil {
-		b.interrupt()
-	}
-	return b.toleranceEnd
 }
 
 func (b *batch) addWriter(h *handle, metadata *client.FileSystem) {

@@ -1,6 +1,7 @@
 package contents
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,8 +37,10 @@ type commit struct {
 	mergeBase *view
 	// unresolvedVersion is set once the result of an attempt has expired. It is the version before that attempt.
 	unresolvedVersion *uint64
-	// refusalCount counts the attempts whose condition has failed.
-	refusalCount int
+	// refusalCount counts the attempts whose condition has failed, and fetchCount the reads of addTolerance since the last.
+	refusalCount, fetchCount int
+	// passedTurn is the turn of this commit, or the last one for which it has waited.
+	passedTurn uint64
 	// mayBeReferenced is set if a change that names uploads may have applied.
 	mayBeReferenced bool
 }
@@ -102,7 +105,11 @@ func (c *commit) attempt() error {
 	if isAbandoned || lifetime.Err() != nil {
 		return syscall.ECANCELED
 	}
-	p, err := c.planChange(interrupted, conditions)
+	var p *plan
+	startedAt, err := time.Now(), c.waitForTurn(interrupted, conditions.view.getVersion())
+	if err == nil {
+		p, err = c.planChange(interrupted, conditions)
+	}
 	// The next holder of a lost lock replaces the version. So this check, after the read of that, covers the whole attempt.
 	if err == nil && p.isConditional && conditions.isLocked && conditions.verifyLocks != nil {
 		err = conditions.verifyLocks(interrupted)
@@ -139,9 +146,14 @@ func (c *commit) attempt() error {
 		return errRepeat
 	case errors.Is(err, syscall.EKEYEXPIRED) || errors.Is(err, syscall.EUCLEAN) && p.isConditional:
 		// The change could be refused again, but only after another one has applied.
-		c.refusalCount++
+		c.refusalCount, c.fetchCount = c.refusalCount+1, 0
+		turn := min(max(attemptsPerTurn*time.Since(startedAt), minTurn), maxTurn)
 		if err := c.fetchPage(lifetime, c.getRefreshStart()); err != nil {
 			return err
+		}
+		// A slower client replaces the turn of a faster one, or it might never find the file without one.
+		if c.refusalCount >= maxRefusalsWithoutTurn && errors.Is(err, syscall.EUCLEAN) && turn > inode.GetTurnDuration(c.getView().getVersion()) {
+			return cmp.Or(c.requestTurn(interrupted, turn), errRepeat)
 		}
 		return errRepeat
 	case errors.Is(err, syscall.EPERM) && !b.isSynchronous && b.change.Attributes.Fields != 0: // The times of CommitWithTimes were refused.

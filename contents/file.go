@@ -8,7 +8,6 @@ import (
 	"math"
 	"os"
 	"syscall"
-	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 )
@@ -116,9 +115,8 @@ func (f *File) Flush(ctx context.Context) error {
 	err := f.waitForWrites(ctx)
 	if s := f.state; err != nil && ctx.Err() != nil {
 		s.mutex.Lock()
-		toleranceEnd := s.abandonWrites(f.handle, func(*batch) bool { return true })
+		s.abandonWrites(f.handle, func(*batch) bool { return true })
 		s.mutex.Unlock()
-		time.Sleep(time.Until(toleranceEnd))
 	}
 	return wrapError("close", f.name, err)
 }

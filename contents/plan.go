@@ -5,18 +5,16 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"syscall"
-	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 )
 
 var errEndMoved = fmt.Errorf("another client has written past the end of the file first: %w", syscall.EIO)
 
-// minTolerance is the first period for which a contended change tolerates other clients' changes. Each refusal doubles it.
-const minTolerance, maxToleranceDoublings = 50 * time.Millisecond, 8
+// maxDigestFetches bounds the reads of extents for the tolerance of one attempt. Another client's change discards those that were read.
+const maxDigestFetches = 2
 
 // conditions are the variable fields on which the plan of a batch depends, as of one instant.
 type conditions struct {
@@ -27,14 +25,14 @@ type conditions struct {
 	isLocked            bool
 	verifyLocks         func(context.Context) error
 	externalChangeCount uint64
-	tolerance           *client.ContentsTolerance
+	isContended         bool
 }
 
 // getConditions requires mutex.
 func (c *commit) getConditions() conditions {
 	current := conditions{
 		view: c.view, departures: maps.Clone(c.batch.departures), isLocked: c.batch.isLocked || c.lockCount > 0, verifyLocks: c.verifyLocks,
-		externalChangeCount: c.externalChangeCount,
+		externalChangeCount: c.externalChangeCount, isContended: c.isContended || c.refusalCount > 0,
 	}
 	for _, d := range current.departures {
 		if current.bases == nil {
@@ -42,28 +40,7 @@ func (c *commit) getConditions() conditions {
 		}
 		current.bases[d] = d.base
 	}
-	if !current.isLocked {
-		current.tolerance = c.chooseTolerance()
-	}
 	return current
-}
-
-// chooseTolerance returns the changes of other clients, since the view, that need not refuse the next attempt. Without any, a busy
-// file would refuse a distant client forever. It requires mutex.
-func (c *commit) chooseTolerance() *client.ContentsTolerance {
-	b, info := c.batch, &c.view.info
-	switch {
-	case b.kind == kindMerge || b.unusedStart != nil || b.expectedChangeCount != nil || c.unresolvedVersion != nil:
-		return nil // The plan depends on the version.
-	case b.kind == kindAppend: // It can undo only a truncation.
-		return &client.ContentsTolerance{TruncationID: info.Contents.TruncationID, MaxChangeTime: math.MaxInt64}
-	case len(b.departures) > 0 || b.isAbandoned || c.refusalCount == 0 && !c.isContended:
-		return nil
-	}
-	// No caller gives up before toleranceEnd, so each tolerated change is concurrent with its call.
-	period := minTolerance << min(c.refusalCount, maxToleranceDoublings)
-	b.toleranceEnd = time.Now().Add(period)
-	return &client.ContentsTolerance{TruncationID: info.Contents.TruncationID, MaxChangeTime: info.Attributes.ChangeTime + int64(period)}
 }
 
 // plan is the change for one attempt.
@@ -81,17 +58,17 @@ func (c *commit) planChange(ctx context.Context, current conditions) (*plan, err
 	b, v := c.batch, current.view
 	p := &plan{change: b.change, view: v}
 	if b.kind == kindAttributes {
-		// A change of attributes cannot name a version, but each change of the bytes advances the change time.
+		// Before cluster version 4, a change of attributes cannot name a version. Each change of the bytes advances the change time.
 		if change := &p.change.Attributes; change.Fields&client.FieldSize != 0 && change.ExpectedChangeTime == 0 && change.ExpectedModifyTime == 0 {
-			change.ExpectedChangeTime, change.Tolerance, p.isConditional = v.info.Attributes.ChangeTime, current.tolerance, true
+			change.ExpectedChangeTime, p.isConditional = v.info.Attributes.ChangeTime, true
+			change.Tolerance = &client.ContentsTolerance{Version: v.getVersion()}
 		}
 		return p, nil
 	}
 	if p.change.Attributes.Fields |= client.FieldOpenForWrite; b.kind == kindExtents && b.change.Kind == client.ExtentWrite {
 		return p, nil // The replacement of the version changes no byte.
 	}
-	p.change.ExpectedVersion, p.change.Attributes.Tolerance = cmp.Or(c.unresolvedVersion, new(v.getVersion())), current.tolerance
-	p.isConditional = true
+	p.change.ExpectedVersion, p.isConditional = cmp.Or(c.unresolvedVersion, new(v.getVersion())), true
 	if b.kind == kindExtents {
 		return p, nil
 	}
@@ -105,7 +82,33 @@ func (c *commit) planChange(ctx context.Context, current conditions) (*plan, err
 	if err == nil && len(current.departures) > 0 {
 		err = c.restrictAbandonedWrites(p, current)
 	}
+	// The other plans depend on the whole version.
+	if err == nil && !current.isLocked && b.kind != kindMerge && b.unusedStart == nil && b.expectedChangeCount == nil && c.unresolvedVersion == nil {
+		err = c.addTolerance(p, current.isContended)
+	}
 	return p, err
+}
+
+// addTolerance lets p follow the changes that it cannot undo: all but a truncation, and writes to the same ranges. That needs the
+// extents of those ranges, which it reads only if isContended.
+func (c *commit) addTolerance(p *plan, isContended bool) error {
+	tolerance := &client.ContentsTolerance{TruncationID: p.view.info.Contents.TruncationID}
+	for _, written := range p.change.Extents {
+		if p.change.Kind == client.ExtentAppend {
+			break
+		}
+		for _, replaced := range p.view.extents.intersect(written.Offset, written.End()) {
+			if !isUnknown(replaced) {
+				tolerance.ExtentsDigest += replaced.Hash()
+			} else if c.fetchCount++; isContended && c.fetchCount <= maxDigestFetches && p.view.getVersion() != c.passedTurn {
+				return c.requireExtents(p.view, written.Offset, written.End())
+			} else {
+				return nil
+			}
+		}
+	}
+	p.change.Attributes.Tolerance = tolerance
+	return nil
 }
 
 func (c *commit) planWrites(ctx context.Context, p *plan) (err error) {

@@ -192,12 +192,10 @@ func (s *inodeState) finishBatch(err error) {
 // abandon cancels a synchronous batch, and returns the error for its caller.
 func (s *inodeState) abandon(b *batch) error {
 	s.mutex.Lock()
-	b.isAbandoned = true
-	toleranceEnd, isAttempted := b.endTolerance(), b.interrupt != nil
-	s.mutex.Unlock()
-	if !isAttempted {
+	defer s.mutex.Unlock()
+	if b.isAbandoned = true; b.interrupt == nil {
 		return client.ErrUnavailable
 	}
-	time.Sleep(time.Until(toleranceEnd))
+	b.interrupt()
 	return client.ErrUnknownOutcome
 }

@@ -44,7 +44,7 @@ func (p *Planner) planSetAttributes(view LocalView) syscall.Errno {
 	if !found {
 		return syscall.ESTALE
 	}
-	if !hasExpectedTimes(&attributes, operation.Change) && !p.isTolerated(view.GetTables(), number, &attributes) {
+	if !hasExpectedTimes(&attributes, operation.Change) && !p.hasToleratedVersion(view.GetTables(), number, &attributes) {
 		return syscall.EUCLEAN
 	}
 	previous := attributes

@@ -3,6 +3,7 @@ package namespace
 import (
 	"bytes"
 	"math"
+	"slices"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
@@ -55,11 +56,36 @@ func (p *Planner) checkWritableFile(attributes *inode.Attributes) syscall.Errno 
 	return getFirstErrno(checkRegularFile(attributes), errnoUnless(mayWrite, syscall.EACCES))
 }
 
-// isTolerated reports whether the change has a pb.ContentsTolerance that the file matches.
-func (p *Planner) isTolerated(tables *Tables, number uint64, attributes *inode.Attributes) bool {
-	tolerance := p.operation.Change.GetTolerance()
-	return tolerance != nil && p.operation.Version >= pb.CommandVersion_COMMAND_VERSION_4 && tables.contents != nil &&
-		attributes.ChangeTime <= tolerance.MaxChangeTime && tables.getContents(number, attributes).truncationID == tolerance.TruncationId
+// getTolerance returns nil if the change has none that applies.
+func (p *Planner) getTolerance() *pb.ContentsTolerance {
+	if p.operation.Version < pb.CommandVersion_COMMAND_VERSION_4 {
+		return nil
+	}
+	return p.operation.Change.GetTolerance()
+}
+
+// hasToleratedVersion reports whether a pb.ContentsTolerance admits a change of attributes.
+func (p *Planner) hasToleratedVersion(tables *Tables, number uint64, attributes *inode.Attributes) bool {
+	tolerance, contents := p.getTolerance(), tables.getContents(number, attributes)
+	return tolerance != nil && contents.format == pb.LayoutFormat_LAYOUT_FORMAT_EXTENTS && contents.version == tolerance.Version
+}
+
+// hasToleratedExtents reports whether a pb.ContentsTolerance admits a change of extents.
+func (p *Planner) hasToleratedExtents(tables *Tables, contents *fileContents) bool {
+	tolerance, change := p.getTolerance(), p.operation.ExtentChange
+	if tolerance == nil || contents.truncationID != tolerance.TruncationId || inode.GetTurnDuration(contents.version) > 0 {
+		return false
+	}
+	if change.Kind != pb.ExtentChangeKind_EXTENT_CHANGE_KIND_WRITE {
+		return change.Kind == pb.ExtentChangeKind_EXTENT_CHANGE_KIND_APPEND
+	}
+	var digest uint64
+	for _, written := range change.Extents {
+		for replaced := range tables.listExtents(p.operation.Inode, contents, written.Offset, written.Offset+written.Length) {
+			digest += replaced.Intersect(written.Offset, written.Offset+written.Length).Hash()
+		}
+	}
+	return digest == tolerance.ExtentsDigest
 }
 
 func (p *Planner) planExtentChange(view LocalView) syscall.Errno {
@@ -72,7 +98,7 @@ func (p *Planner) planExtentChange(view LocalView) syscall.Errno {
 	contents, isReplacement := tables.getContents(number, &attributes), change.Kind == pb.ExtentChangeKind_EXTENT_CHANGE_KIND_REPLACE
 	isExpected := (change.ExpectedVersion == nil || *change.ExpectedVersion == contents.version) && hasExpectedTimes(&attributes, operation.Change)
 	if errno := getFirstErrno(p.checkWritableFile(&attributes),
-		errnoUnless(isExpected || p.isTolerated(tables, number, &attributes), syscall.EUCLEAN),
+		errnoUnless(isExpected || p.hasToleratedExtents(tables, &contents), syscall.EUCLEAN),
 		errnoUnless(!isReplacement || change.End <= attributes.Size && tables.hasExpectedExtents(number, &contents, change), syscall.EUCLEAN),
 		errnoUnless(len(change.Extents) == 0 || change.UploadEpoch == tables.contents.UploadEpoch, syscall.EKEYEXPIRED)); errno != 0 {
 		return errno
@@ -98,6 +124,9 @@ func (p *Planner) planExtentChange(view LocalView) syscall.Errno {
 	isHole := change.Kind == pb.ExtentChangeKind_EXTENT_CHANGE_KIND_PUNCH_HOLE
 	if !isReplacement {
 		p.replaceVersion(&contents, isHole)
+		if milliseconds := operation.Change.GetTurnMilliseconds(); milliseconds > 0 && operation.Version >= pb.CommandVersion_COMMAND_VERSION_4 {
+			contents.version = inode.EncodeTurn(contents.version, milliseconds)
+		}
 	}
 	p.addExtentStep(number, &contents, change)
 	isWrite := isHole || !isReplacement && len(change.Extents) > 0
@@ -118,31 +147,28 @@ func (p *Planner) planExtentChange(view LocalView) syscall.Errno {
 	return 0
 }
 
-// maxScannedExtents is the count of extents up to which each change of a file can afford a scan of all.
+// maxScannedExtents bounds the scan of reusesObject, which delays every commit of the partition.
 const maxScannedExtents = 256
 
 // reusesObject reports whether change names an object that the file already has, whose count of extents it would corrupt. An object
-// with one extent has no row. So in a file with many extents, it finds that only if change names a part of an object, as a reuse
-// usually does, and a new object rarely.
+// with one extent has no row, so it finds that only among the first maxScannedExtents.
 func (t *Tables) reusesObject(number uint64, contents *fileContents, change *pb.ExtentChange) bool {
-	if contents.extentCount == 0 {
+	if contents.extentCount == 0 || len(change.Extents) == 0 {
 		return false
 	}
-	namedLengths, needsScan := map[uint64]uint64{}, contents.extentCount <= maxScannedExtents
+	objectIDs := make([]uint64, 0, 1)
 	for _, extent := range change.Extents {
-		namedLengths[extent.ObjectId] += extent.Length
-	}
-	for _, extent := range change.Extents {
-		if t.getExtentCount(number, extent.ObjectId) > 1 {
-			return true
+		if len(objectIDs) == 0 || objectIDs[len(objectIDs)-1] != extent.ObjectId {
+			objectIDs = append(objectIDs, extent.ObjectId)
 		}
-		needsScan = needsScan || namedLengths[extent.ObjectId] != extent.ObjectLength
 	}
-	if needsScan && len(namedLengths) > 0 {
-		for extent := range t.listStoredExtents(number, 0, math.MaxUint64) {
-			if namedLengths[extent.ObjectID] > 0 {
-				return true
-			}
+	slices.Sort(objectIDs)
+	scannedCount := 0
+	for extent := range t.listStoredExtents(number, 0, math.MaxUint64) {
+		if _, found := slices.BinarySearch(objectIDs, extent.ObjectID); found {
+			return true
+		} else if scannedCount++; scannedCount == maxScannedExtents {
+			return slices.ContainsFunc(objectIDs, func(objectID uint64) bool { return t.getExtentCount(number, objectID) > 1 })
 		}
 	}
 	return false

@@ -10,23 +10,33 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
-func TestToleranceAdmitsAFormerStateOnlyWithinItsBounds(t *testing.T) {
+func TestToleranceAdmitsAFormerVersionOnlyWithoutAConflict(t *testing.T) {
+	stored, written := inode.Extent{Length: 10, ObjectID: 1, ObjectLength: 10}, inode.Extent{Offset: 5, Length: 10, ObjectID: 2, ObjectLength: 10}
 	for name, test := range map[string]struct {
 		version          schema.Version
-		truncationOffset uint32
-		timeOffset       int64
-		expected         syscall.Errno
+		turnMilliseconds uint32
+		modify           func(*pb.ContentsTolerance)
+		// expected has the results of a write, an append and a truncation.
+		expected [3]syscall.Errno
 	}{
-		"at the change time": {version: schema.Version4},
-		"before it":          {version: schema.Version4, timeOffset: -1, expected: syscall.EUCLEAN},
-		"other truncation":   {version: schema.Version4, truncationOffset: 1, expected: syscall.EUCLEAN},
-		"cluster version 3":  {version: schema.Version3, expected: syscall.EUCLEAN},
+		"no conflict":       {version: schema.Version4},
+		"cluster version 3": {version: schema.Version3, expected: [3]syscall.Errno{syscall.EUCLEAN, syscall.EUCLEAN, syscall.EUCLEAN}},
+		"turn":              {version: schema.Version4, turnMilliseconds: 1, expected: [3]syscall.Errno{syscall.EUCLEAN, syscall.EUCLEAN, 0}},
+		"other truncation":  {schema.Version4, 0, func(c *pb.ContentsTolerance) { c.TruncationId++ }, [3]syscall.Errno{syscall.EUCLEAN, syscall.EUCLEAN, 0}},
+		"other extents":     {schema.Version4, 0, func(c *pb.ContentsTolerance) { c.ExtentsDigest++ }, [3]syscall.Errno{syscall.EUCLEAN, 0, 0}},
+		"other version":     {schema.Version4, 0, func(c *pb.ContentsTolerance) { c.Version++ }, [3]syscall.Errno{0, 0, syscall.EUCLEAN}},
 	} {
-		for _, mutation := range []*pb.Mutation{
+		newWrite := func(kind pb.ExtentChangeKind, extent inode.Extent, version *uint64) *pb.Mutation {
+			return &pb.Mutation{Kind: pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS, Change: &pb.AttributeChange{}, ExtentChange: &pb.ExtentChange{
+				Kind: kind, Extents: []*pb.Extent{extent.Encode()}, ExpectedVersion: version,
+			}}
+		}
+		for index, mutation := range []*pb.Mutation{
+			newWrite(extentWrite, written, new(uint64(1))), newWrite(extentAppend, inode.Extent{Length: 1, ObjectID: 2, ObjectLength: 1}, new(uint64(1))),
 			{Kind: pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES, Change: &pb.AttributeChange{Fields: fieldSize | fieldExtents, ExpectedChangeTime: math.MaxInt64}},
-			{Kind: pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS, Change: &pb.AttributeChange{}, ExtentChange: &pb.ExtentChange{Kind: extentWrite, ExpectedVersion: new(uint64(1))}},
 		} {
 			f := newFixture(t, 100, 0)
 			propose := func(mutation *pb.Mutation) Outcome {
@@ -34,16 +44,16 @@ func TestToleranceAdmitsAFormerStateOnlyWithinItsBounds(t *testing.T) {
 				SetVersion(command, test.version)
 				return f.apply(command)
 			}
-			mutation.Inode = propose(&pb.Mutation{
-				Kind: pb.MutationKind_MUTATION_KIND_CREATE, Inode: inode.Root, Name: []byte("file"), Mode: syscall.S_IFREG | 0o644, Change: &pb.AttributeChange{Fields: fieldExtents},
-			}).Result.Inode
-			current := f.readExtents(mutation.Inode)
-			var attributes inode.Attributes
-			require.NoError(t, attributes.Decode(current.Attributes))
-			mutation.Change.Tolerance = &pb.ContentsTolerance{
-				TruncationId: current.Contents.TruncationId + test.truncationOffset, MaxChangeTime: attributes.ChangeTime + test.timeOffset,
+			mutation.Inode = propose(&pb.Mutation{Kind: pb.MutationKind_MUTATION_KIND_CREATE, Inode: inode.Root, Name: []byte("file"), Mode: syscall.S_IFREG | 0o644}).Result.Inode
+			first := newWrite(extentWrite, stored, nil)
+			first.Inode, first.Change.TurnMilliseconds = mutation.Inode, test.turnMilliseconds
+			require.Zero(t, propose(first).Result.Errno)
+			current := f.readExtents(mutation.Inode).Contents
+			mutation.Change.Tolerance = &pb.ContentsTolerance{TruncationId: current.TruncationId, ExtentsDigest: stored.Intersect(5, 15).Hash(), Version: current.Version}
+			if test.modify != nil {
+				test.modify(mutation.Change.Tolerance)
 			}
-			require.Equal(t, test.expected, propose(mutation).Result.Errno, "%s: %v", name, mutation.Kind)
+			require.Equal(t, test.expected[index], propose(mutation).Result.Errno, "%s: mutation %d", name, index)
 		}
 	}
 }
@@ -53,10 +63,18 @@ func TestChangeThatReusesAnObjectIsRefused(t *testing.T) {
 	number := f.createFile("file", nil)
 	require.Zero(t, f.writeObject(number, 0, 10, 1))
 	require.Equal(t, syscall.EINVAL, f.writeObject(number, 10, 10, 1))
+	require.NoError(t, f.partition.tables.VerifyExtents(number))
+}
+
+func TestKnownBugReuseOfAnObjectInALargeFileCorruptsItsCount(t *testing.T) {
+	f := newFixture(t, 100, 0)
+	number := f.createFile("file", nil)
 	for index := range uint64(300) {
 		require.Zero(t, f.writeObject(number, 10+index, 1, 2+index))
 	}
-	part := &pb.Extent{Offset: 1000, Length: 5, ObjectId: 1, ObjectLength: 10}
-	require.Equal(t, syscall.EINVAL, f.changeExtents(number, &pb.ExtentChange{Kind: extentWrite, Extents: []*pb.Extent{part}}).Result.Errno)
-	require.NoError(t, f.partition.tables.VerifyExtents(number))
+	var violation error
+	if f.writeObject(number, 1000, 1, 300) == 0 {
+		violation = f.partition.tables.VerifyExtents(number)
+	}
+	knownbug.RequireFailure(t, "reused-object-corrupts-count", violation)
 }

@@ -9,6 +9,6 @@ func OmitLaterFields(mutation *pb.Mutation, version Version) {
 	}
 	mutation.RemovalId, mutation.InnerRemovalId, mutation.InnerRemovalCount, mutation.IsTemporary = 0, 0, 0, false
 	if mutation.Change != nil {
-		mutation.Change.Tolerance = nil
+		mutation.Change.Tolerance, mutation.Change.TurnMilliseconds = nil, 0
 	}
 }
