@@ -1,7 +1,6 @@
 package server
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +30,7 @@ const (
 
 var (
 	errFlushFailed  = fmt.Errorf("%w: a partition has not taken the reports of usage", transaction.ErrRetry)
+	errNoLeader     = errors.New("no leader has answered")
 	errRouteIsStale = errors.New("the server's route lacks a partition that has reported usage")
 )
 
@@ -80,10 +80,8 @@ func (r *replica) auditQuotas(now time.Duration) {
 		if !r.commitInTerm(term, work) || len(work.StartedAudits) == 0 {
 			return
 		}
-		var reach namespace.Reach
-		r.Inspect(func(state *partition.Partition) { reach = state.GetTables().GetReach(work.StartedAudits) })
 		result := &pb.UsageSettlement{FinishedAudits: work.StartedAudits}
-		if err := r.collectReleases(ctx, reach); err != nil {
+		if err := r.collectReleases(ctx, work.StartedAudits); err != nil {
 			r.server.node.Logger.Warn("cannot confirm the usage of quotas", "partition", r.group.ID(), "error", err)
 			result = &pb.UsageSettlement{FailedAudits: work.StartedAudits}
 		}
@@ -122,48 +120,75 @@ func (r *replica) findQuotaFlags(ctx context.Context, sender uint64, directories
 	return flags, reply
 }
 
-// collectReleases returns once every decrease of usage that has happened within reach has arrived.
-func (r *replica) collectReleases(ctx context.Context, reach namespace.Reach) error {
-	// A server below version 4 does not name its senders, so only a current route can be trusted.
-	if r.server.node.GetClusterVersion() >= schema.Version4 {
-		if err := r.flushPartitions(ctx, reach); !errors.Is(err, errRouteIsStale) {
-			return err
-		}
+// collectReleases returns once every decrease of usage that has happened below directories has arrived.
+func (r *replica) collectReleases(ctx context.Context, directories []uint64) error {
+	var reach namespace.Reach
+	r.Inspect(func(state *partition.Partition) { reach = state.GetTables().GetReach(directories) })
+	refreshRoute := func() {
+		ctx, cancel := context.WithTimeout(ctx, auditRouteTimeout)
+		defer cancel()
+		r.fileSystem.RefreshRoute(ctx)
 	}
-	routeContext, cancel := context.WithTimeout(ctx, auditRouteTimeout)
-	r.fileSystem.RefreshRoute(routeContext)
-	cancel()
-	return r.flushPartitions(ctx, reach)
+	isVersion4 := r.server.node.GetClusterVersion() >= schema.Version4
+	if !isVersion4 {
+		refreshRoute() // A reply does not show that the route is stale.
+	}
+	silentIDs, err := r.flushPartitions(ctx, reach, nil)
+	if isVersion4 && errors.Is(err, errRouteIsStale) {
+		refreshRoute()
+		silentIDs, err = r.flushPartitions(ctx, reach, nil)
+	}
+	// Several partitions share each bit of reach, so the silent ones may be outside the trees.
+	if isVersion4 && len(silentIDs) > 0 && r.fileSystem.isUnrelated(ctx, directories, silentIDs) {
+		_, err = r.flushPartitions(ctx, reach, silentIDs)
+	}
+	return err
 }
 
 // flushPartitions does the work of collectReleases with the current route. Each round brings a decrease one partition closer.
-func (r *replica) flushPartitions(ctx context.Context, reach namespace.Reach) error {
-	var partitionIDs []uint64
+// silentIDs are the partitions that have failed it for lack of a leader.
+func (r *replica) flushPartitions(ctx context.Context, reach namespace.Reach, excludedIDs []uint64) (silentIDs []uint64, _ error) {
+	var partitionIDs, starts []uint64
 	missing, highestStart := reach, uint64(0)
 	for _, entry := range r.fileSystem.routes.GetRoute().Entries() {
-		if highestStart = max(highestStart, entry.Start); reach.MayInclude(entry.Start) || entry.PartitionId == r.group.ID() {
-			partitionIDs, missing = append(partitionIDs, entry.PartitionId), missing.Without(entry.Start)
+		missing, highestStart = missing.Without(entry.Start), max(highestStart, entry.Start)
+		if reach.MayInclude(entry.Start) && !slices.Contains(excludedIDs, entry.PartitionId) || entry.PartitionId == r.group.ID() {
+			partitionIDs, starts = append(partitionIDs, entry.PartitionId), append(starts, entry.Start)
 		}
 	}
 	if missing.HasPartitions() {
-		return errRouteIsStale
+		return nil, errRouteIsStale
+	}
+	requestFlush := func(partitionID uint64) (*pb.UsageReply, error) {
+		request := &pb.UsageRequest{IsFlush: true}
+		if r.server.node.GetClusterVersion() >= schema.Version4 {
+			request.PartitionMask, request.ExcludedPartitions = namespace.GetPartitionMask(starts), excludedIDs
+		}
+		response, err := r.fileSystem.repeatUsageCall(ctx, partitionID, request)
+		// A new partition has the highest start. It may share the bit of one that the route has.
+		if response.GetUsageReply().GetHighestSender() > highestStart {
+			err = errRouteIsStale
+		}
+		return response.GetUsageReply(), err
 	}
 	var formerReplies []*pb.UsageReply
 	for range reach.Height {
 		var group errgroup.Group
 		group.SetLimit(flushConcurrency)
-		replies := make([]*pb.UsageReply, len(partitionIDs))
+		replies, errs := make([]*pb.UsageReply, len(partitionIDs)), make([]error, len(partitionIDs))
 		for index, partitionID := range partitionIDs {
-			group.Go(func() (err error) {
-				// A new partition has the highest start. It may share the bit of one that the route has.
-				if replies[index], err = r.fileSystem.requestFlush(ctx, partitionID); replies[index].GetHighestSender() > highestStart {
-					return errRouteIsStale
-				}
-				return err
+			group.Go(func() error {
+				replies[index], errs[index] = requestFlush(partitionID)
+				return errs[index]
 			})
 		}
 		if err := group.Wait(); err != nil {
-			return err
+			for index, partitionID := range partitionIDs {
+				if errors.Is(errs[index], errNoLeader) {
+					silentIDs = append(silentIDs, partitionID)
+				}
+			}
+			return silentIDs, err
 		}
 		// If no partition has changed since the start of its former flush, no decrease is on its way.
 		if slices.EqualFunc(formerReplies, replies, func(former, reply *pb.UsageReply) bool { return former != nil && former.EqualVT(reply) }) {
@@ -172,29 +197,29 @@ func (r *replica) flushPartitions(ctx context.Context, reach namespace.Reach) er
 		formerReplies = replies
 	}
 	// A decrease of the last round may have ended in a local directory that was removed or moved during that round.
-	_, err := r.fileSystem.requestFlush(ctx, r.group.ID())
-	return err
-}
-
-func (f *fileSystem) requestFlush(ctx context.Context, partitionID uint64) (*pb.UsageReply, error) {
-	response, err := f.repeatUsageCall(ctx, partitionID, &pb.UsageRequest{IsFlush: true})
-	return response.GetUsageReply(), err
+	_, err := requestFlush(r.group.ID())
+	return nil, err
 }
 
 // repeatUsageCall outlasts an election.
 func (f *fileSystem) repeatUsageCall(ctx context.Context, partitionID uint64, request *pb.UsageRequest) (*pb.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, usageCallTimeout)
 	defer cancel()
-	for start := time.Now(); ; {
+	for start, cause := time.Now(), errNoLeader; ; {
 		response, err := f.Call(ctx, partitionID, &pb.TransactionRequest{Usage: request})
-		if err == nil && response.Status == pb.Status_STATUS_OK {
+		switch {
+		case err != nil && ctx.Err() != nil: // The former attempt has shown more.
+		case err != nil || response.Status == pb.Status_STATUS_NOT_LEADER:
+			cause = errNoLeader
+		case response.Status == pb.Status_STATUS_OK:
 			return response, nil
-		}
-		if response.GetStatus() == pb.Status_STATUS_REDIRECT {
+		case response.Status == pb.Status_STATUS_REDIRECT:
 			return nil, errRouteIsStale
+		default:
+			cause = fmt.Errorf("%s %s", response.Status, response.Message)
 		}
 		if clock.Sleep(ctx, router.GetBackoff(time.Since(start))) != nil {
-			return nil, fmt.Errorf("partition %d: %w", partitionID, cmp.Or(err, fmt.Errorf("%s %s", response.GetStatus(), response.GetMessage())))
+			return nil, fmt.Errorf("partition %d: %w", partitionID, cause)
 		}
 	}
 }
@@ -212,7 +237,7 @@ func (r *replica) waitForRelinks(ctx context.Context) (barrierIndex uint64, err 
 }
 
 // flushReleases returns once the partition has passed on every decrease that it had at the call. Without one, it commits nothing.
-func (r *replica) flushReleases(ctx context.Context) (reply *pb.UsageReply, err error) {
+func (r *replica) flushReleases(ctx context.Context, flush *pb.UsageRequest) (reply *pb.UsageReply, err error) {
 	if _, err := r.waitForRelinks(ctx); err != nil {
 		return nil, err
 	}
@@ -233,7 +258,7 @@ func (r *replica) flushReleases(ctx context.Context) (reply *pb.UsageReply, err 
 		return nil, multiraft.ErrNotLeader
 	}
 	u.setTerm(term, r.server.clock.Now())
-	for u.next = 0; r.runUsageRound(ctx, true); {
+	for u.next = 0; r.runUsageRound(ctx, flush); {
 		if u.next == 0 {
 			return reply, nil
 		}

@@ -2,8 +2,10 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -43,6 +45,8 @@ type usageReporter struct {
 	auditor    quotaAuditor
 	checker    quotaChecker
 	notices    quotaNotices
+	// silentRecipients has the ids of the partitions that have not answered a round. Rounds skip them until a probe succeeds.
+	silentRecipients sync.Map
 
 	// Only the holder of isRunning uses the other fields.
 	term                    uint64
@@ -78,7 +82,7 @@ func (r *replica) reportUsage(now time.Duration) {
 	r.server.tasks.spawn(func(ctx context.Context) {
 		defer u.endRound()
 		u.lastRound = now
-		r.runUsageRound(ctx, false)
+		r.runUsageRound(ctx, nil)
 	})
 }
 
@@ -93,17 +97,20 @@ func (u *usageReporter) endRound() {
 	u.roundEnded.notify()
 }
 
-// runUsageRound reports one page, and returns whether every recipient has taken it. The caller holds isRunning.
-func (r *replica) runUsageRound(ctx context.Context, isFlush bool) (isComplete bool) {
+// runUsageRound reports one page, and returns whether every recipient has taken it, or with flush every one that it concerns.
+// The caller holds isRunning.
+func (r *replica) runUsageRound(ctx context.Context, flush *pb.UsageRequest) (isComplete bool) {
 	r.usage.hasMore = false
-	round := usageRound{replica: r, isUrgent: r.usage.isUrgent.Swap(false), isFlush: isFlush, calls: map[uint64]*usageCall{}}
+	round := usageRound{replica: r, isUrgent: r.usage.isUrgent.Swap(false), flush: flush, calls: map[uint64]*usageCall{}}
 	return round.run(ctx)
 }
 
 type usageRound struct {
 	*replica
-	isUrgent, isFlush bool
-	owned             namespace.Range
+	isUrgent bool
+	// flush is nil in a regular round.
+	flush *pb.UsageRequest
+	owned namespace.Range
 	// calls is by partition id.
 	calls map[uint64]*usageCall
 }
@@ -121,7 +128,7 @@ type usageCall struct {
 func (r *usageRound) listWork() (work namespace.UsageWork, hasScan bool) {
 	r.Inspect(func(state *partition.Partition) {
 		r.owned = state.GetRange()
-		work, hasScan = state.GetTables().ListUsageWork(r.owned, r.usage.next, usagePageLength, r.isFlush), state.GetTables().HasUsageScan()
+		work, hasScan = state.GetTables().ListUsageWork(r.owned, r.usage.next, usagePageLength, r.flush != nil), state.GetTables().HasUsageScan()
 	})
 	return work, hasScan
 }
@@ -154,13 +161,16 @@ func (r *usageRound) run(ctx context.Context) (isComplete bool) {
 	})
 	u.next, u.settlement.Sequence = work.Next, work.Sequence
 	r.buildCalls(work, scanPage)
-	isComplete = r.sendCalls(ctx)
-	for _, call := range r.calls {
+	r.sendCalls(ctx)
+	isComplete, isAnswered := true, true
+	for partitionID, call := range r.calls {
 		if call.isAnswered {
 			r.recordReply(call)
+		} else {
+			isComplete, isAnswered = isComplete && !r.needsRecipient(partitionID), false
 		}
 	}
-	if scanPage != nil && isComplete {
+	if scanPage != nil && isAnswered {
 		u.settlement.ScanStart, u.settlement.NextScan, u.settlement.Claims = scanPage.ScanStart, scanPage.NextScan, scanPage.Claims
 	}
 	u.hasMore = work.Next != 0 || u.settlement.ScanStart != nil
@@ -199,33 +209,61 @@ func (r *usageRound) buildCalls(work namespace.UsageWork, scanPage *pb.UsageSett
 	}
 }
 
-// sendCalls reports whether all were answered.
-func (r *usageRound) sendCalls(ctx context.Context) (isComplete bool) {
+// needsRecipient is false for a partition that is outside the audit of a flush.
+func (r *usageRound) needsRecipient(partitionID uint64) bool {
+	entry := r.fileSystem.routes.GetRoute().GetPartition(partitionID)
+	if r.flush.GetPartitionMask() == 0 || entry == nil {
+		return true
+	}
+	return namespace.NewReach(r.flush.PartitionMask).MayInclude(entry.Start) && !slices.Contains(r.flush.ExcludedPartitions, partitionID)
+}
+
+// skipRecipient keeps a partition that has not answered from delaying the rounds, and with them every audit, until it answers a
+// probe. The probe ends after usageCallTimeout, and then the next one starts.
+func (r *usageRound) skipRecipient(partitionID uint64) {
+	if _, isSilent := r.usage.silentRecipients.LoadOrStore(partitionID, nil); isSilent {
+		return
+	}
+	source, term := r.replica, r.usage.term
+	r.server.tasks.spawn(func(ctx context.Context) {
+		defer source.usage.silentRecipients.Delete(partitionID)
+		for ctx.Err() == nil && source.GetServingTerm() == term {
+			// Any answer will do, and the trace of a number that no partition owns reads nothing.
+			if _, err := source.fileSystem.repeatUsageCall(ctx, partitionID, &pb.UsageRequest{TracedDirectories: []uint64{0}}); !errors.Is(err, errNoLeader) {
+				return
+			}
+		}
+	})
+}
+
+func (r *usageRound) sendCalls(ctx context.Context) {
 	var group errgroup.Group
 	var isRouteStale atomic.Bool
 	group.SetLimit(usageCallConcurrency)
 	for partitionID, call := range r.calls {
+		if _, isSilent := r.usage.silentRecipients.Load(partitionID); isSilent {
+			continue
+		}
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, usageCallTimeout)
 			defer cancel()
 			response, err := r.fileSystem.Call(ctx, partitionID, &pb.TransactionRequest{Usage: call.request})
 			call.flags, call.byteLimits = response.GetQuotaFlags(), response.GetUsageReply().GetByteLimits()
-			if call.isAnswered = err == nil && response.Status == pb.Status_STATUS_OK && len(call.flags) == len(call.reports)+len(call.queries); call.isAnswered {
-				return nil
-			}
+			call.isAnswered = err == nil && response.Status == pb.Status_STATUS_OK && len(call.flags) == len(call.reports)+len(call.queries)
 			if response.GetStatus() == pb.Status_STATUS_REDIRECT {
 				isRouteStale.Store(true)
+			} else if err != nil && partitionID != 0 && r.server.node.GetClusterVersion() >= schema.Version4 {
+				r.skipRecipient(partitionID)
 			}
-			return fmt.Errorf("partition %d has not taken the reports", partitionID)
+			return nil
 		})
 	}
-	isComplete = group.Wait() == nil
+	_ = group.Wait() // Each call has its result.
 	if isRouteStale.Load() {
 		ctx, cancel := context.WithTimeout(ctx, usageCallTimeout)
 		defer cancel()
 		r.fileSystem.RefreshRoute(ctx)
 	}
-	return isComplete
 }
 
 func (r *usageRound) recordReply(call *usageCall) {
@@ -277,8 +315,11 @@ func (e *exchange) serveUsage(ctx context.Context) error {
 	}
 	if request.IsFlush {
 		var err error
-		e.response.UsageReply, err = r.flushReleases(ctx)
+		e.response.UsageReply, err = r.flushReleases(ctx, request)
 		return err
+	}
+	if len(request.TracedDirectories) > 0 {
+		return e.serveTrace(ctx)
 	}
 	if len(request.LimitedDirectories) > 0 {
 		return r.adoptByteLimits(request.LimitedDirectories)

@@ -30,6 +30,9 @@ func (t *Tables) getQuota(directory uint64) Usage {
 	return decodeUsage(t.getValue(tableQuotas, key[:]))
 }
 
+// HasQuota reports whether directory itself has a quota.
+func (t *Tables) HasQuota(directory uint64) bool { return t.getQuota(directory) != Usage{} }
+
 // SetQuota executes a mutation of MUTATION_KIND_SET_QUOTA.
 func (t *Tables) SetQuota(view View, operation Operation) syscall.Errno {
 	attributes, found := view.GetInode(operation.Inode)

@@ -2,8 +2,10 @@ package namespace
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 
+	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
@@ -145,6 +147,33 @@ func (t *Tables) DescribeFlush() *pb.UsageReply {
 	reply := &pb.UsageReply{Sequence: t.usageSequence}
 	for key := range t.listRows(tableUsageSenders) {
 		reply.HighestSender = decodeNumber(key)
+	}
+	return reply
+}
+
+// TraceSources returns the sources in other partitions through which a report from within reach may have come to directories. It
+// reads at most limit sources.
+func (t *Tables) TraceSources(owned Range, directories []uint64, reach Reach, limit int) *pb.UsageReply {
+	reply := new(pb.UsageReply)
+	for pending := slices.Clone(directories); len(pending) > 0; pending = pending[1:] {
+		if t.getUsageRow(pending[0]).reach.partitionMask&reach.partitionMask == 0 {
+			continue
+		}
+		var cursor btree.Cursor
+		key := encodeNumber(pending[0])
+		for cursor.Seek(t.trees[tableUsageSources], key[:]); isAtPrefix(&cursor, key[:]); cursor.Next() {
+			if limit--; limit < 0 {
+				return &pb.UsageReply{IsIncomplete: true}
+			}
+			switch source := decodeNumber(cursor.Key()[numberSize:]); {
+			case source&partitionSourceBit != 0:
+				reply.SourcePartitions = append(reply.SourcePartitions, source&^partitionSourceBit)
+			case owned.Contains(source):
+				pending = append(pending, source)
+			default:
+				reply.SourceDirectories = append(reply.SourceDirectories, source)
+			}
+		}
 	}
 	return reply
 }

@@ -79,6 +79,17 @@ func (r Reach) Without(start uint64) Reach {
 	return Reach{r.Height, r.partitionMask &^ getPartitionBit(start)}
 }
 
+// NewReach returns the Reach of a pb.UsageRequest.PartitionMask.
+func NewReach(partitionMask uint64) Reach { return Reach{partitionMask: partitionMask} }
+
+// GetPartitionMask returns the bits of the partitions that start at starts.
+func GetPartitionMask(starts []uint64) (partitionMask uint64) {
+	for _, start := range starts {
+		partitionMask |= getPartitionBit(start)
+	}
+	return partitionMask
+}
+
 // HasPartitions reports whether MayInclude is true for any partition.
 func (r Reach) HasPartitions() bool { return r.partitionMask != 0 }
 

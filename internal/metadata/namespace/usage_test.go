@@ -58,3 +58,52 @@ func TestAuditReachesOnlyThePartitionsBelow(t *testing.T) {
 	reach := tables.GetReach([]uint64{inode.Root})
 	require.Equal(t, []any{uint64(2), true, true, false}, []any{reach.Height, reach.MayInclude(near), reach.MayInclude(distant), reach.MayInclude(unrelated)})
 }
+
+// newScannedTables returns tables of version 4 whose root has three names for inode 2, at the start of a scan.
+func newScannedTables(t *testing.T) *Tables {
+	tables := newTablesWithExtents(t)
+	tables.SetVersion(pb.CommandVersion_COMMAND_VERSION_4)
+	tables.CreateRoot(0, 0, 1)
+	for _, name := range []string{"a", "b", "c"} {
+		tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_SET_DENTRY, Inode: inode.Root, Name: []byte(name), Child: 2, Type: uint32(inode.TypeFile)}, 1)
+	}
+	tables.StartUsageScan()
+	return tables
+}
+
+func TestScanCountsNamesAcrossPagesAndLeaders(t *testing.T) {
+	tables, counter := newScannedTables(t), new(NameCounter)
+	for index := range uint32(3) {
+		if index == 2 {
+			counter = new(NameCounter)
+		}
+		page := tables.ListUsageClaims(1, counter)
+		require.Equal(t, index, page.Claims[0].EarlierNameCount)
+		if index == 0 { // A round that has failed lists its page again.
+			require.Zero(t, tables.ListUsageClaims(1, counter).Claims[0].EarlierNameCount)
+		}
+		tables.advanceUsageScan(page)
+	}
+	require.False(t, tables.HasUsageScan())
+}
+
+func TestPageOfAnEarlierScanDoesNotAdvanceARecount(t *testing.T) {
+	tables := newScannedTables(t)
+	page := tables.ListUsageClaims(10, new(NameCounter))
+	tables.StartUsageScan()
+	tables.advanceUsageScan(page)
+	require.True(t, tables.HasUsageScan())
+}
+
+func TestRecountRepairsAChargeInAnotherDirectory(t *testing.T) {
+	const unrelated = 7
+	tables := newScannedTables(t)
+	file := inode.Attributes{Mode: syscall.S_IFREG, LinkCount: 3, Size: 10}
+	tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_CREATE_INODE, Inode: 2, Attributes: file.Append(nil), NewParent: unrelated}, 1)
+	require.Equal(t, Usage{10, 1}, tables.GetUsage(unrelated))
+	tables.forgetUsageReports()
+	tables.StartUsageScan()
+	tables.advanceUsageScan(tables.ListUsageClaims(10, new(NameCounter)))
+	require.Equal(t, []Usage{{}, {10, 1}}, []Usage{tables.GetUsage(unrelated), tables.GetUsage(inode.Root)})
+	require.NoError(t, tables.VerifyAccounting())
+}

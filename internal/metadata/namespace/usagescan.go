@@ -13,9 +13,17 @@ import (
 
 // StartUsageScan restarts the scan at the first dentry.
 func (t *Tables) StartUsageScan() {
-	if t.contents != nil && t.DentryCount() > 0 {
-		t.editContentsState().UsageScan = []byte{0}
+	if t.contents == nil || t.DentryCount() == 0 {
+		return
 	}
+	start := []byte{0}
+	if t.version >= pb.CommandVersion_COMMAND_VERSION_4 {
+		// This precedes every dentry too, and the first page of an earlier scan cannot advance it.
+		t.usageSequence++
+		key := encodePair(0, t.usageSequence)
+		start = key[:]
+	}
+	t.editContentsState().UsageScan = start
 }
 
 // NameCounter is the leader's count of the names that each inode has in the directory that the scan has reached. The zero value

@@ -29,12 +29,21 @@ func (p *Partition) GetTables() *namespace.Tables { return p.tables }
 
 // HasPendingRelink reports whether an intent with an index up to maxIndex moves or removes an inode. Its transaction may have committed.
 func (p *Partition) HasPendingRelink(maxIndex uint64) bool {
+	return p.hasPendingStep(maxIndex, func(step *pb.Step) bool { return removesName(step) || step.LinkDelta < 0 })
+}
+
+func (p *Partition) hasPendingStep(maxIndex uint64, matches func(*pb.Step) bool) bool {
 	for _, intent := range p.intents {
-		if intent.Index <= maxIndex && slices.ContainsFunc(intent.Prepare.Steps, func(step *pb.Step) bool { return removesName(step) || step.LinkDelta < 0 }) {
+		if intent.Index <= maxIndex && slices.ContainsFunc(intent.Prepare.Steps, matches) {
 			return true
 		}
 	}
 	return false
+}
+
+// leavesQuotaDirectory reports whether step takes a local file or a subdirectory from a directory that has a quota.
+func (p *Partition) leavesQuotaDirectory(step *pb.Step) bool {
+	return p.tables.HasQuota(step.FormerParent) || step.LinkDelta < 0 && p.tables.HasQuota(step.Inode)
 }
 
 // CheckUsageRequest returns Done if the partition owns all that request concerns.
@@ -76,8 +85,8 @@ func (p *Partition) applyQuotaChange(operation namespace.Operation) Outcome {
 // CheckQuotas implements namespace.View. An audit delays the mutation as an intent does.
 func (v *View) CheckQuotas(directory uint64, growth namespace.Growth) syscall.Errno {
 	errno, awaitsAudit := v.partition.tables.CheckQuotas(directory, growth)
-	// An acknowledged removal or move may still be an intent.
-	if p := v.partition; errno != 0 && p.version >= pb.CommandVersion_COMMAND_VERSION_4 && p.HasPendingRelink(growth.GetArrivalIndex()) {
+	// An acknowledged removal or move may still be an intent, and a total without reports has had no audit that waits for it.
+	if p := v.partition; errno != 0 && p.version >= pb.CommandVersion_COMMAND_VERSION_4 && p.hasPendingStep(growth.GetArrivalIndex(), p.leavesQuotaDirectory) {
 		errno, awaitsAudit = 0, true
 	}
 	if awaitsAudit && v.Disposition == Done {

@@ -1,0 +1,144 @@
+package client_test
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+)
+
+// collidingRangeSize is a Fibonacci number, which gives all partitions the same bit in the mask of a report.
+const collidingRangeSize = 1346269
+
+func (f *fixture) requireSameBit(first, second uint64) {
+	require.Equal(f.t, namespace.GetPartitionMask([]uint64{f.getPartition(first).Start}), namespace.GetPartitionMask([]uint64{f.getPartition(second).Start}))
+}
+
+// runWithLostPartition has directories in two partitions that keep their majority, and in one that isolateMajority makes unavailable.
+func runWithLostPartition(t *testing.T, test func(t *testing.T, f *fixture, u user, healthy [2]uint64, lost uint64, isolateMajority func())) {
+	options := client.FileSystemOptions{OpenPartitions: 12, RangeSize: collidingRangeSize}
+	runWithCluster(t, testcluster.Config{ServerCount: 8}, options, func(t *testing.T, f *fixture) {
+		u, directories := f.open(client.Config{DisablePathCache: true}), map[uint64]uint64{}
+		for index := range 64 {
+			number := f.check(u.Mkdir(f.ctx, fmt.Sprint("directory-", index), 0o777)).Inode
+			directories[f.getPartition(number).Id] = number
+		}
+		for _, lost := range directories {
+			killed := f.getPartition(lost).Replicas[:2]
+			keepsMajority := func(number uint64) bool {
+				return slices.ContainsFunc(killed, func(replica *pb.ReplicaInfo) bool {
+					return !slices.ContainsFunc(f.getPartition(number).Replicas, func(other *pb.ReplicaInfo) bool { return other.ServerName == replica.ServerName })
+				})
+			}
+			var healthy []uint64
+			for _, number := range directories {
+				if keepsMajority(number) && f.getPartition(number).Start != client.RootInode {
+					healthy = append(healthy, number)
+				}
+			}
+			if len(healthy) >= 2 && keepsMajority(client.RootInode) && len(f.getPartition(lost).Replicas) == 3 {
+				f.requireSameBit(healthy[1], lost)
+				test(t, f, u, [2]uint64(healthy), lost, func() {
+					f.Network.Isolate(killed[0].ServerName)
+					f.Network.Isolate(killed[1].ServerName)
+					time.Sleep(5 * time.Second)
+				})
+				return
+			}
+		}
+		require.FailNow(t, "no partition can lose its majority alone")
+	})
+}
+
+func (f *fixture) moveDirectory(u user, number uint64, name string) {
+	current, err := u.FindDirectoryPath(f.ctx, number)
+	require.NoError(f.t, err)
+	require.NoError(f.t, u.Rename(f.ctx, current, name))
+}
+
+func TestQuotaHoldsWhileAnUnrelatedPartitionIsLost(t *testing.T) {
+	runWithLostPartition(t, func(t *testing.T, f *fixture, u user, healthy [2]uint64, lost uint64, isolateMajority func()) {
+		f.moveDirectory(u, healthy[0], "show")
+		f.moveDirectory(u, healthy[1], "show/shot")
+		f.moveDirectory(u, lost, "lost")
+		f.createSized(u, "show/shot/large", 550)
+		// The partition of the shot has reports for the lost one.
+		moved := f.check(u.Create(f.ctx, "show/shot/moved", 0o644)).Inode
+		require.NoError(t, u.Rename(f.ctx, "show/shot/moved", "lost/moved"))
+		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 1000}))
+		time.Sleep(usageDelay)
+		isolateMajority()
+		for _, size := range []uint64{10, 0} {
+			f.check(u.SetAttrAt(f.ctx, moved, "", client.AttributeChange{Fields: client.FieldSize, Size: size}))
+		}
+		time.Sleep(5 * time.Second)
+		for size := int64(546); size <= 550; size++ { // They delay no other report.
+			require.NoError(t, u.Truncate(f.ctx, "show/shot/large", size))
+			time.Sleep(1500 * time.Millisecond)
+			usage, err := u.GetUsage(f.ctx, "show")
+			require.NoError(t, err)
+			require.EqualValues(t, size, usage.Bytes)
+		}
+		f.check(u.Create(f.ctx, "show/own", 0o644))
+		require.ErrorIs(t, u.Truncate(f.ctx, "show/own", 451), syscall.EDQUOT)
+	})
+}
+
+func TestQuotaRefusesNothingThatALostPartitionHasMadeSpaceFor(t *testing.T) {
+	runWithLostPartition(t, func(t *testing.T, f *fixture, u user, healthy [2]uint64, lost uint64, isolateMajority func()) {
+		f.moveDirectory(u, healthy[0], "show")
+		f.moveDirectory(u, healthy[1], "show/shot")
+		f.moveDirectory(u, lost, "show/shot/lost")
+		f.createSized(u, "show/shot/lost/large", 550)
+		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 1000}))
+		time.Sleep(usageDelay)
+		require.NoError(t, u.Truncate(f.ctx, "show/shot/lost/large", 551)) // Its round of reports delays the next one.
+		time.Sleep(300 * time.Millisecond)
+		require.NoError(t, u.Truncate(f.ctx, "show/shot/lost/large", 0))
+		isolateMajority()
+		f.createSized(u, "show/own", 1000)
+	})
+}
+
+// The quota's leader cannot learn of a new partition, which has the bit of those that it knows.
+func TestAuditNoticesAStaleRoute(t *testing.T) {
+	options := client.FileSystemOptions{OpenPartitions: 2, RangeSize: collidingRangeSize, PartitionThreshold: 40}
+	runWithCluster(t, testcluster.Config{ServerCount: 5}, options, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		show := f.check(u.Mkdir(f.ctx, "show", 0o777))
+		shot := f.createRemoteDirectory(u, "show/shot")
+		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 1000}))
+		f.check(u.Create(f.ctx, "show/own", 0o644))
+		time.Sleep(usageDelay)
+		knownCount := len(f.listPartitions())
+		leader := f.getPartition(show.Inode).LeaderName
+		for _, manager := range f.Managers() {
+			f.Network.Cut(leader, manager.Name)
+		}
+		var name string
+		for index := 0; name == ""; index++ {
+			require.Less(t, index, 1000, "no new partition has opened")
+			candidate := fmt.Sprint("show/shot/", index)
+			info := f.check(u.Create(f.ctx, candidate, 0o644))
+			if time.Sleep(10 * time.Millisecond); info.Inode > uint64(knownCount)*collidingRangeSize {
+				f.requireSameBit(shot.Inode, info.Inode)
+				name = candidate
+			}
+		}
+		for range 5 {
+			require.NoError(t, u.Truncate(f.ctx, name, 550))
+			time.Sleep(3500 * time.Millisecond)
+			require.NoError(t, u.Truncate(f.ctx, name, 0))
+			require.NoError(t, u.Truncate(f.ctx, "show/own", 550))
+			require.NoError(t, u.Truncate(f.ctx, "show/own", 0))
+		}
+	})
+}
