@@ -9,6 +9,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents/object"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 // Every attempt names a state of the file that precedes the departure of its writers, or that restrictAbandonedWrites has
@@ -28,6 +29,8 @@ type departure struct {
 type supersededError struct {
 	byteCount uint64
 	handles   []*handle
+	// isWriteBack is set if the writer may have ended without an error.
+	isWriteBack bool
 }
 
 func (e *supersededError) Error() string {
@@ -57,8 +60,9 @@ func (s *inodeState) abandonWrites(writer *handle, includesWriteBack func(*batch
 	}
 }
 
-// advanceDepartures adds a change of this FileSystem to the bases, and returns their count. It requires mutex.
-func (s *inodeState) advanceDepartures(change *client.ExtentChange, result client.FileInfo) int {
+// advanceDepartures adds a change of this FileSystem to the bases, and returns their count. source is nil unless the change has copied
+// bytes from that view, as a merge and a compaction do. It requires mutex.
+func (s *inodeState) advanceDepartures(change *client.ExtentChange, result client.FileInfo, source *view) int {
 	var advanced []*departure
 	for _, b := range s.queue {
 		for _, d := range b.departures {
@@ -67,9 +71,16 @@ func (s *inodeState) advanceDepartures(change *client.ExtentChange, result clien
 			}
 			if advanced = append(advanced, d); d.base.getVersion() == result.Contents.PreviousVersion {
 				d.base = d.base.withChange(change, result)
-			} else {
-				d.base = &view{d.base.info, d.base.extents.applyChange(change, result.Attributes.Size)}
+				continue
 			}
+			// A copy of another client's write must remain a conflict.
+			var conflicts []client.Extent
+			for index := 0; source != nil && index < len(change.Extents); index++ {
+				if copied := change.Extents[index]; !hasSameExtents(d.base.extents, source.extents, copied.Offset, copied.End()) {
+					conflicts = append(conflicts, client.Extent{Offset: copied.Offset, Length: copied.Length, ObjectLength: unknownObjectLength})
+				}
+			}
+			d.base = &view{d.base.info, d.base.extents.applyChange(change, result.Attributes.Size).overlay(conflicts)}
 		}
 	}
 	return len(advanced)
@@ -104,8 +115,8 @@ func (c *commit) restrictAbandonedWrites(p *plan, current conditions) error {
 	departures := current.departures
 	ranges, isAppend := c.batch.listWrittenRanges(p.change.Extents), p.change.Kind == client.ExtentAppend
 	// A merge omits what a truncation has removed, so its ranges do not show that.
-	if d := departures[nil]; d != nil && current.bases[d].info.Contents.TruncationID != p.view.info.Contents.TruncationID {
-		dropped := &supersededError{handles: d.handles}
+	if d := departures[nil]; d != nil && inode.MayHaveRemovedBytes(current.bases[d].info.Contents.TruncationID, p.view.info.Contents.TruncationID) {
+		dropped := &supersededError{handles: d.handles, isWriteBack: true}
 		for _, written := range c.batch.segments {
 			dropped.byteCount += uint64(len(written.data))
 		}
@@ -122,7 +133,7 @@ func (c *commit) restrictAbandonedWrites(p *plan, current conditions) error {
 		}
 	}
 	var kept []client.Extent
-	var dropped supersededError
+	dropped := supersededError{isWriteBack: c.batch.kind == kindMerge}
 	for index, written := range ranges {
 		if d := departures[written.writer]; d != nil && (hasConflict[index] || d.hasConflict && (isAppend || written.End > p.view.getSize())) {
 			dropped.byteCount, dropped.handles = dropped.byteCount+written.End-written.Start, append(dropped.handles, d.handles...)
@@ -160,7 +171,8 @@ func (c *commit) findConflict(base, v *view, written client.ByteRange) (bool, er
 	if v.getVersion() == base.getVersion() {
 		return false, nil
 	}
-	if isTruncated := v.info.Contents.TruncationID != base.info.Contents.TruncationID; isTruncated || c.batch.kind == kindAppend {
+	isTruncated := c.batch.kind != kindMerge && v.info.Contents.TruncationID != base.info.Contents.TruncationID
+	if isTruncated || c.batch.kind == kindAppend {
 		return isTruncated, nil
 	}
 	if _, isUnknown := base.extents.findUnknown(written.Start, written.End); isUnknown {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -206,7 +207,7 @@ func TestBusyFileDoesNotStarveADistantClient(t *testing.T) {
 		defer cancel()
 		group.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
-				assert.NoError(t, errors.Join(near.WriteAt(f.ctx, []byte("near"), 0), near.Sync(f.ctx)))
+				assert.NoError(t, errors.Join(jobChanges["truncation"](f.ctx, near), jobChanges["write"](f.ctx, near)))
 			}
 		})
 		for _, name := range []string{"write", "append", "truncation", "allocation", "hole"} {
@@ -240,20 +241,25 @@ func TestTurnOfAClientThatHasEndedExpires(t *testing.T) {
 	})
 }
 
+// All continue until each has committed twice.
 func TestEachOfManyWritersOfOneRangeCommits(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const writerCount = 16
 		var group sync.WaitGroup
+		var finishedCount atomic.Int32
 		defer group.Wait()
-		end := time.Now().Add(8 * time.Second)
-		for index := range 16 {
+		ctx := f.withTimeout(time.Minute)
+		for index := range writerCount {
 			m := f.addMachine(contents.Config{})
 			file, delay := f.open(m), time.Millisecond<<max(index-9, 1)
 			for _, server := range f.Servers() {
 				f.Network.SetLinkDelay(m.host, server.Name, delay, delay)
 			}
 			group.Go(func() {
-				for ; time.Now().Before(end); time.Sleep(5 * time.Millisecond) {
-					assert.NoError(t, jobChanges["write"](f.withTimeout(6*time.Second), file), "delay %v", delay)
+				for count := 1; finishedCount.Load() < writerCount && assert.NoError(t, jobChanges["write"](ctx, file), delay); count++ {
+					if time.Sleep(5 * time.Millisecond); count == 2 {
+						finishedCount.Add(1)
+					}
 				}
 			})
 		}
@@ -335,6 +341,62 @@ func TestFailedWriteAtTheEndLosesNoWriteOfAnotherFile(t *testing.T) {
 		f.write(neighbor, "b", 1)
 		require.ErrorIs(t, file.Sync(f.ctx), syscall.EIO)
 		require.Equal(t, "abother", f.readCommitted())
+	})
+}
+
+// Each job of a tiled image sets its size first.
+func TestAbandonedWriteBackSurvivesATruncationThatRemovesNothing(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m, other := f.addMachine(contents.Config{}), f.open(f.observer)
+		for size, expected := range map[uint64]string{7: "killed\x00", 8: "killed\x00\x00", 2: "\x00\x00"} {
+			file := f.open(m)
+			f.truncate(file, 0)
+			f.truncate(file, 7)
+			resume := f.blockStep(object.StepCreate)
+			require.ErrorIs(t, jobChanges["write-back"](f.withTimeout(time.Second), file), context.DeadlineExceeded)
+			f.truncate(other, size)
+			resume()
+			require.NoError(t, m.CommitAll(f.ctx))
+			require.Equal(t, expected, f.readCommitted())
+			require.Equal(t, size < 7, m.TakeAllLosses() != nil)
+		}
+	})
+}
+
+func TestOwnMergeHidesNoConflictFromAnAbandonedWrite(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{})
+		file := f.open(m)
+		f.commit(file, "...", 0)
+		f.dropRequests(m)
+		require.NoError(t, file.WriteChanges(f.ctx, []byte("a.a"), []byte("..."), 0))
+		f.write(file, "K", 1)
+		require.ErrorIs(t, file.Flush(f.withTimeout(time.Second)), context.DeadlineExceeded)
+		f.commit(f.open(f.observer), "R", 1)
+		f.reconnect(m)
+		require.ErrorIs(t, file.Sync(f.ctx), syscall.EIO)
+		require.Equal(t, "aRa", f.readCommitted())
+	})
+}
+
+func TestOwnCompactionHidesNoConflictFromAnAbandonedWrite(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{})
+		file, resumeCompaction := f.open(m), f.blockStep(object.StepRead)
+		for offset := range int64(8) {
+			f.commit(file, ".", offset)
+		}
+		time.Sleep(time.Second)
+		resumeUpload := f.blockStep(object.StepCreate)
+		f.write(file, "K", 0)
+		require.ErrorIs(t, file.Flush(f.withTimeout(time.Second)), context.DeadlineExceeded)
+		f.commit(f.open(f.observer), "R", 0)
+		resumeCompaction()
+		time.Sleep(time.Second)
+		require.NotZero(t, m.Statistics().CompactionCount)
+		resumeUpload()
+		require.ErrorIs(t, file.Sync(f.ctx), syscall.EIO)
+		require.Equal(t, "R.......", f.readCommitted())
 	})
 }
 

@@ -37,10 +37,9 @@ type commit struct {
 	mergeBase *view
 	// unresolvedVersion is set once the result of an attempt has expired. It is the version before that attempt.
 	unresolvedVersion *uint64
-	// refusalCount counts the attempts whose condition has failed, and fetchCount the reads of addTolerance since the last.
-	refusalCount, fetchCount int
-	// passedTurn is the turn of this commit, or the last one for which it has waited.
-	passedTurn uint64
+	contention
+	// fetchCount counts the reads of addTolerance since the last refusal.
+	fetchCount int
 	// mayBeReferenced is set if a change that names uploads may have applied.
 	mayBeReferenced bool
 }
@@ -106,7 +105,7 @@ func (c *commit) attempt() error {
 		return syscall.ECANCELED
 	}
 	var p *plan
-	startedAt, err := time.Now(), c.waitForTurn(interrupted, conditions.view.getVersion())
+	startedAt, err := time.Now(), c.negotiateTurn(interrupted, conditions.view.getVersion())
 	if err == nil {
 		p, err = c.planChange(interrupted, conditions)
 	}
@@ -146,16 +145,10 @@ func (c *commit) attempt() error {
 		return errRepeat
 	case errors.Is(err, syscall.EKEYEXPIRED) || errors.Is(err, syscall.EUCLEAN) && p.isConditional:
 		// The change could be refused again, but only after another one has applied.
-		c.refusalCount, c.fetchCount = c.refusalCount+1, 0
-		turn := min(max(attemptsPerTurn*time.Since(startedAt), minTurn), maxTurn)
-		if err := c.fetchPage(lifetime, c.getRefreshStart()); err != nil {
-			return err
+		if c.attemptDuration, c.fetchCount = time.Since(startedAt), 0; errors.Is(err, syscall.EUCLEAN) {
+			c.recordConflict()
 		}
-		// A slower client replaces the turn of a faster one, or it might never find the file without one.
-		if c.refusalCount >= maxRefusalsWithoutTurn && errors.Is(err, syscall.EUCLEAN) && turn > inode.GetTurnDuration(c.getView().getVersion()) {
-			return cmp.Or(c.requestTurn(interrupted, turn), errRepeat)
-		}
-		return errRepeat
+		return cmp.Or(c.fetchPage(lifetime, c.getRefreshStart()), errRepeat)
 	case errors.Is(err, syscall.EPERM) && !b.isSynchronous && b.change.Attributes.Fields != 0: // The times of CommitWithTimes were refused.
 		b.change.Attributes = client.AttributeChange{}
 		return errRepeat
@@ -197,11 +190,15 @@ func (c *commit) applyResult(r request, p *plan, result client.FileInfo) {
 		if c.batch.kind == kindAttributes {
 			change = nil
 		}
-		c.isContended = c.refusalCount > 0 || result.Contents.PreviousVersion != p.view.getVersion()
+		c.isContended = c.conflictCount > 0 || result.Contents.PreviousVersion != p.view.getVersion()
 		if c.batch.isAbandoned { // Its caller takes the file for unchanged.
 			c.externalChangeCount++
 		}
-		if isExtension := isExtension(c.view, change); c.advanceDepartures(change, result) == 0 && mayNeedCompaction(change, isExtension, result) {
+		var source *view
+		if c.batch.kind == kindMerge {
+			source = p.view
+		}
+		if isExtension := isExtension(c.view, change); c.advanceDepartures(change, result, source) == 0 && mayNeedCompaction(change, isExtension, result) {
 			c.startCompaction(isExtension)
 		}
 		c.compaction.committedBytes += c.batch.reservedBytes

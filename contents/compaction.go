@@ -221,7 +221,7 @@ func (s *inodeState) replaceExtents(v *view, replaced extentList) (err error) {
 	s.fileSystem.counters.compactedBytes.Add(uint64(len(data)))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.advanceDepartures(&change, result)
+	s.advanceDepartures(&change, result, v)
 	s.setView(r, s.view.withChange(&change, result), result.Contents.PreviousVersion)
 	return nil
 }

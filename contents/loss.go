@@ -16,9 +16,9 @@ const maxUnreportedLosses = 1 << 16
 // the error of a close.
 type lossTable struct {
 	mutex sync.Mutex
-	// inodes has the first loss of each inode, and overflow one that has been replaced.
-	inodes   map[uint64]error
-	overflow error
+	// inodes has the first loss of each inode, and other one that is only for TakeAllLosses.
+	inodes map[uint64]error
+	other  error
 	// unreportedToAll has the inodes whose losses follow the last TakeAllLosses.
 	unreportedToAll map[uint64]struct{}
 }
@@ -36,7 +36,7 @@ func (t *lossTable) add(number uint64, err error) {
 		if len(t.inodes) <= maxUnreportedLosses {
 			break
 		} else if other != number {
-			t.overflow = otherError
+			t.other = otherError
 			delete(t.inodes, other)
 			delete(t.unreportedToAll, other)
 		}
@@ -57,16 +57,17 @@ func (s *FileSystem) TakeLoss(number uint64) error {
 }
 
 // TakeAllLosses returns one of the errors for [FileSystem.TakeLoss] that have occurred since its last call. They stay for TakeLoss.
+// It also reports a dropped write-back, whose writer has had no error.
 func (s *FileSystem) TakeAllLosses() error {
 	t := &s.losses
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	err := t.overflow
+	err := t.other
 	for number := range t.unreportedToAll {
 		err = fmt.Errorf("inode %d: %w", number, t.inodes[number])
 		break
 	}
-	t.overflow = nil
+	t.other = nil
 	clear(t.unreportedToAll)
 	return err
 }
@@ -81,6 +82,11 @@ func (s *inodeState) reportLoss(cause error) {
 	handles := slices.Collect(maps.Keys(s.handles))
 	if superseded, isSuperseded := errors.AsType[*supersededError](cause); isSuperseded {
 		handles = superseded.handles // The file is complete for everyone else, such as the retry.
+		if t := &s.fileSystem.losses; superseded.isWriteBack {
+			t.mutex.Lock()
+			t.other = fmt.Errorf("inode %d: %w", s.number, err)
+			t.mutex.Unlock()
+		}
 	} else if !errors.Is(cause, syscall.ESTALE) { // A deleted file needs no writes.
 		s.fileSystem.losses.add(s.number, err)
 	}

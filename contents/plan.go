@@ -32,7 +32,7 @@ type conditions struct {
 func (c *commit) getConditions() conditions {
 	current := conditions{
 		view: c.view, departures: maps.Clone(c.batch.departures), isLocked: c.batch.isLocked || c.lockCount > 0, verifyLocks: c.verifyLocks,
-		externalChangeCount: c.externalChangeCount, isContended: c.isContended || c.refusalCount > 0,
+		externalChangeCount: c.externalChangeCount, isContended: c.isContended || c.conflictCount > 0,
 	}
 	for _, d := range current.departures {
 		if current.bases == nil {

@@ -10,44 +10,76 @@ import (
 )
 
 const (
-	// maxRefusalsWithoutTurn is the count of refusals after which a commit requests a turn, since a faster client could starve it.
-	maxRefusalsWithoutTurn = 2
+	// minConflictsForTurn is the count of conflicts after which a commit requests a turn, since a faster client could starve it.
+	minConflictsForTurn = 2
 	// A turn lasts for attemptsPerTurn of the refused attempts, within these bounds. The commit ends it earlier.
 	attemptsPerTurn  = 4
 	minTurn, maxTurn = 50 * time.Millisecond, 8 * time.Second
 )
 
-// requestTurn replaces the version by a turn, and makes the view current. It requires requestLock.
-func (c *commit) requestTurn(ctx context.Context, duration time.Duration) error {
-	r, change := c.beginRequest(), client.ExtentChange{Kind: client.ExtentWrite}
-	change.Attributes = client.AttributeChange{Fields: client.FieldOpenForWrite, Turn: duration}
-	result, err := c.metadata.ChangeExtents(ctx, c.number, change) // An attempt that applies late changes no byte.
-	if err != nil {
-		return c.fetchPage(c.fileSystem.lifetime, c.getRefreshStart()) // The next attempt meets any lasting error.
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.passedTurn = result.Contents.Version
-	c.advanceDepartures(&change, result)
-	c.setView(r, c.view.withChange(&change, result), result.Contents.PreviousVersion)
-	return nil
+// contention is what a commit has met of other clients.
+type contention struct {
+	// conflictCount counts its refusals and its waits for a turn, since firstConflictAt.
+	conflictCount   int
+	firstConflictAt time.Time
+	// attemptDuration is that of the last refused attempt.
+	attemptDuration time.Duration
+	// mayRequestTurn allows one request after each conflict.
+	mayRequestTurn bool
+	// passedTurn is the turn of this commit, or the last one for which it has waited.
+	passedTurn uint64
 }
 
-// waitForTurn fails with errRepeat after it has waited for the end of another client's turn.
-func (c *commit) waitForTurn(ctx context.Context, version uint64) error {
-	duration := inode.GetTurnDuration(version)
-	if duration == 0 || version == c.passedTurn {
+func (c *contention) recordConflict() {
+	if c.conflictCount++; c.conflictCount == 1 {
+		c.firstConflictAt = time.Now()
+	}
+	c.mayRequestTurn = c.conflictCount >= minConflictsForTurn
+}
+
+// negotiateTurn precedes the plan for version. It fails with errRepeat after it has requested a turn, or waited for another's.
+func (c *commit) negotiateTurn(ctx context.Context, version uint64) error {
+	if version == c.passedTurn {
 		return nil
 	}
-	for delay, end := time.Millisecond, time.Now().Add(duration); c.getView().getVersion() == version && time.Now().Before(end); delay *= 2 {
-		if err := clock.Sleep(ctx, min(delay, duration/8)); err != nil {
+	// A longer turn replaces a shorter one. So a commit that is slow, or has waited for long, need not find the file without one.
+	own, other := min(max(minTurn, attemptsPerTurn*c.attemptDuration, time.Since(c.firstConflictAt)), maxTurn), inode.GetTurnDuration(version)
+	if c.mayRequestTurn && own > other && c.unresolvedVersion == nil {
+		c.mayRequestTurn = false
+		c.requestTurn(ctx, own)
+		return errRepeat
+	}
+	if other == 0 {
+		return nil
+	}
+	c.recordConflict()
+	for delay, end := time.Millisecond, time.Now().Add(other); c.getView().getVersion() == version && time.Now().Before(end); delay = min(2*delay, minTurn) {
+		if err := clock.Sleep(ctx, delay); err != nil {
 			return err
 		}
 		if err := c.refresh(ctx, c.getNextTicket()); err != nil {
 			return err
 		}
-		delay = min(delay, duration)
 	}
 	c.passedTurn = version
 	return errRepeat
+}
+
+// requestTurn replaces the version by a turn. After a failure, the next attempt meets any lasting error.
+func (c *commit) requestTurn(ctx context.Context, duration time.Duration) {
+	if c.lockRequests(ctx) != nil {
+		return
+	}
+	defer c.unlockRequests()
+	r, change := c.beginRequest(), client.NewVersionChange()
+	change.Attributes.Fields, change.Attributes.Turn = change.Attributes.Fields|client.FieldOpenForWrite, duration
+	result, err := c.metadata.ChangeExtents(ctx, c.number, change) // An attempt that applies late changes no byte.
+	if err != nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.passedTurn = result.Contents.Version
+	c.advanceDepartures(&change, result, nil)
+	c.setView(r, c.view.withChange(&change, result), result.Contents.PreviousVersion)
 }

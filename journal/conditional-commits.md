@@ -31,12 +31,13 @@ The version alone starves. In virtual time, a client 200 ms away completed no wr
 | Chosen for writes: that, and a digest of the extents in the written ranges | No refusal among writers of different ranges. By itself it starves a truncation, and a write to a busy header. |
 | Chosen against starvation: a turn | Each change of the distant client completes within 5 s. |
 
-After two refusals, a commit replaces the version by a *turn*: a version with a marker and a duration, four times that of its refused attempt. The servers
+After two refusals or waits, a commit replaces the version by a *turn*: a version with a marker and a duration, four times that of its refused attempt. The servers
 tolerate nothing at such a version, and other clients that read it wait until it is replaced or the duration has passed. The commit names it like any
 version. So time decides only who waits, never what applies. A client that ends during its turn delays each other one once, by at most about 8 s.
 
 At first nobody replaced a turn. Beside 15 faster writers of one range, a client 64 ms away then missed a limit of 6 s in 2 of 4 runs, since it never found
-the file without one. Now a longer turn replaces a shorter one, and it missed none of 10.
+the file without one. When a longer turn replaced a shorter one, a near client missed it instead. So the duration is also at least the time for which the commit has
+waited, and the oldest wins. The slowest of 6,466 commits then took 5 s. The first turns did not advance the change time, so other clients' truncations ignored them.
 
 The tolerance only admits more, so servers before cluster version 4 get the strict condition without it, and no turns.
 
@@ -49,6 +50,10 @@ in each write-back would leave the same loss for a concurrent `ftruncate` to the
 The process does wait for the reply to a write-back. So once a descriptor of the file was closed, that reply waits for the commit, for up to
 3 s as a FLUSH does, and a RELEASE abandons only what that wait has left. Write-backs that arrive during a commit share the next. A kernel that
 copies pages for their write-back does not make the process wait, so there a retry within those 3 s is not protected.
+
+A tester then showed the same loss after a stall of over 3 s: the next tile's job called `ftruncate`, and the stores of a job that had exited with 0 were dropped. So a
+truncation that removes no byte now changes only the low 12 bits of the truncation id, which an abandoned write-back ignores. It cannot extend the file, as a write could.
+`sync MOUNTPOINT` reports a dropped write-back, since its writer may have had no error.
 
 ## Locks
 

@@ -270,8 +270,12 @@ func (p *Planner) planResize(tables *Tables, number uint64, previous, attributes
 	if isTruncation {
 		removal = &pb.ExtentChange{Start: attributes.Size, End: math.MaxUint64}
 	}
+	keepsBytes := isTruncation && attributes.Size >= previous.Size && p.operation.Version >= pb.CommandVersion_COMMAND_VERSION_4
+	if keepsBytes {
+		contents.truncationID = inode.AdvanceTruncationID(contents.truncationID)
+	}
 	if isTruncation || attributes.Size != previous.Size || !tables.isManaged(&contents) {
-		p.replaceVersion(&contents, isTruncation)
+		p.replaceVersion(&contents, isTruncation && !keepsBytes)
 	}
 	attributes.HasLayout = true
 	p.addExtentStep(number, &contents, removal)
