@@ -12,6 +12,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -140,5 +141,25 @@ func TestAuditNoticesAStaleRoute(t *testing.T) {
 			require.NoError(t, u.Truncate(f.ctx, "show/own", 550))
 			require.NoError(t, u.Truncate(f.ctx, "show/own", 0))
 		}
+	})
+}
+
+func TestKnownBugQuotaStaysReachedWhileItsPartitionIsLost(t *testing.T) {
+	runWithLostPartition(t, func(t *testing.T, f *fixture, u user, healthy [2]uint64, lost uint64, isolateMajority func()) {
+		f.moveDirectory(u, healthy[0], "show")
+		f.moveDirectory(u, lost, "show/lost")
+		f.createSized(u, "show/lost/large", 1001)
+		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 1000}))
+		time.Sleep(usageDelay)
+		require.ErrorIs(t, getError(u.Create(f.ctx, "show/new", 0o644)), syscall.EDQUOT)
+		require.NoError(t, u.Truncate(f.ctx, "show/lost/large", 1000)) // Its round of reports delays the next one.
+		time.Sleep(300 * time.Millisecond)
+		require.NoError(t, u.Truncate(f.ctx, "show/lost/large", 0))
+		isolateMajority()
+		_, err := u.Create(f.ctx, "show/new", 0o644)
+		if err != nil {
+			require.ErrorIs(t, err, syscall.EDQUOT)
+		}
+		knownbug.ExpectFailure(t, "quota-stays-reached-in-outage", err)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"path"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -254,5 +255,30 @@ func TestUsageFollowsEachNameOfAFileAfterALoadAndARecount(t *testing.T) {
 			}
 		}
 		f.RequireConsistent()
+	})
+}
+
+// The calls share their checks and audits, or they would wait for hundreds in turn.
+func TestQuotaRefusesManyConcurrentCalls(t *testing.T) {
+	runBelowQuota(t, func(t *testing.T, f *fixture, u user, directory string) {
+		f.createSized(u, "show/other", 450)
+		f.waitForRefusal(u, directory, usageDelay)
+		f.Network.SetDelay(time.Millisecond, 2*time.Millisecond)
+		errs := make([]error, 300)
+		require.Less(t, measure(func() {
+			var calls sync.WaitGroup
+			for index := range errs {
+				name := fmt.Sprint([]string{"show", directory}[index%2], "/", index)
+				if index%4 < 2 {
+					calls.Go(func() { _, errs[index] = u.Create(f.ctx, name, 0o644) })
+				} else {
+					calls.Go(func() { _, errs[index] = u.Mkdir(f.ctx, name, 0o755) })
+				}
+			}
+			calls.Wait()
+		}), 2*time.Second)
+		for _, err := range errs {
+			require.ErrorIs(t, err, syscall.EDQUOT)
+		}
 	})
 }
