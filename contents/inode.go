@@ -49,6 +49,8 @@ type inodeState struct {
 	// isContended is set if another client's change has preceded the last attempt of a commit.
 	isContended bool
 	handles     map[*handle]struct{}
+	// foundVersionCount is the part of externalChangeCount that setView has added.
+	foundVersionCount uint64
 	// hasRead is set by the first read. See schedulePreload.
 	hasRead, isPreloadPending, isPreloading bool
 	// streams has the most recently used one last.
@@ -107,6 +109,7 @@ func (s *inodeState) beginRequest() request {
 func (s *inodeState) setView(r request, next *view, previousVersion uint64) {
 	if s.view != nil && s.view.getVersion() != previousVersion {
 		s.externalChangeCount++
+		s.foundVersionCount++
 	}
 	s.view, s.viewTicket, s.checkedAt = next, r.ticket, r.startedAt
 	s.schedulePreload()

@@ -232,3 +232,24 @@ func TestReaderOfManyExtentsOutlivesTheDeletedInode(t *testing.T) {
 		})
 	}
 }
+
+func TestChangesCoverEveryByteThatMayDiffer(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		writer := f.open(f.observer)
+		f.commit(writer, "data", 0)
+		f.commit(writer, "data", 1<<30)
+		reader := f.open(f.addMachine(contents.Config{}))
+		checkpoint := reader.GetCheckpoint()
+		findChanges := func() (changes []contents.ByteRange) {
+			require.NoError(t, reader.Refresh(f.ctx))
+			changes, checkpoint = reader.FindChanges(f.ctx, checkpoint)
+			return changes
+		}
+		require.Empty(t, findChanges())
+		f.commit(writer, "hole", 1<<20)
+		require.Equal(t, []contents.ByteRange{{Start: 1 << 20, End: 1<<20 + 4}}, findChanges())
+		f.commit(writer, "read", 1<<25)
+		require.NoError(t, errors.Join(reader.Refresh(f.ctx), writer.PunchHole(f.ctx, 1<<25, 4)))
+		require.Equal(t, []contents.ByteRange{{End: math.MaxInt64}}, findChanges())
+	})
+}

@@ -17,7 +17,7 @@ for good, and [a store was merged against it](bugs/msync-drops-stored-bytes.md).
 
 ## Design
 
-`dropStalePages` is the only function that decides: it compares the view's count of external changes with that of the last drop. `adoptVersion` brings the view up to
+`dropStalePages` is the only function that decides: it compares the view's count of external changes with that of the last drop, and drops [only the changed pages](bugs/poll-drops-pinned-pages.md). `adoptVersion` brings the view up to
 a version that a request has seen, and waits for the drop in a way that a signal ends. A LOOKUP and the GETATTR of `lseek` adopt nothing, because the notification
 would make the kernel discard their size. A READ of a page cannot, since the drop waits for that page.
 
@@ -31,9 +31,9 @@ that GETATTR now raises the size with a notification, as a `stat` does (`TestSee
 
 - One request per second and partition while a mount has an open file with cached pages. It has one element for each such file, and a removed file takes a request of its own.
   With `cache-timeout`, read-only files are polled at that interval. A snapshot is never polled.
-- A `stat` of such a file takes one more read after another client's commit. Other files cost nothing.
+- A `stat` of such a file takes at least one more read after another client's commit. Other files cost nothing.
 - A commit of another client makes this mount commit its own buffered writes to that file within 1 s instead of 3 s.
-- A read into a mapping by an invisible caller can now lose pages whenever another client changes that file during the call. Before, that also took an `open` or a lock.
+- A direct read into a mapping that the mount cannot repair now loses a page whenever another client changes that page during the call. Before, that also took an `open` or a lock.
 
 ## What no mount can do
 

@@ -4,22 +4,25 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+
+	"github.com/mulberry-render-works/rangefs/contents"
 )
 
 // The kernel keeps a page until the mount drops it. A direct read pins its buffer, which may be a mapping of another file, and if
-// the kernel drops a pinned page, the bytes never reach that file. So pages are dropped only if they may be stale, but then at once.
+// the kernel drops a pinned page, the bytes never reach that file. So a page is dropped only if it may be stale, but then at once.
 // See journal/mount-page-coherence.md.
 
 // pageVersion describes the kernel's pages of an open file.
 type pageVersion struct {
-	firstRead sync.Once
+	firstRead, firstPage sync.Once
 	// mutex is held while the pages are dropped.
 	mutex sync.Mutex
 	// isTracked is set by the first read of a page, if the kernel has no page from before wasWritable.
 	isTracked, isStale atomic.Bool
 	// mayHavePages is set by trackPages.
 	mayHavePages atomic.Bool
-	// externalChangeCount is at most that of the view from which any page was read.
+	// checkpoint, which the mutex guards, is at most as new as any page. externalChangeCount is a copy of its field.
+	checkpoint          contents.Checkpoint
 	externalChangeCount atomic.Uint64
 }
 
@@ -27,7 +30,6 @@ type pageVersion struct {
 func (f *fileSystem) recordPageRead(file *openFile) {
 	file.pageVersion.firstRead.Do(func() {
 		if file.wasWritable.Load() && f.loop.canMapDirectHandles.Load() {
-			file.pageVersion.externalChangeCount.Store(file.contents.Load().GetExternalChangeCount())
 			file.pageVersion.isTracked.Store(true)
 		}
 		f.trackPages(file)
@@ -37,10 +39,21 @@ func (f *fileSystem) recordPageRead(file *openFile) {
 
 // trackPages precedes the first moment at which the kernel may have a page of file.
 func (f *fileSystem) trackPages(file *openFile) {
-	if !f.isSnapshot && file.contents.Load() != nil && !file.pageVersion.mayHavePages.Swap(true) {
+	version, shared := &file.pageVersion, file.contents.Load()
+	if f.isSnapshot || shared == nil {
+		return
+	}
+	version.firstPage.Do(func() { // Nothing else uses the checkpoint before mayHavePages is set.
+		version.setCheckpoint(shared.GetCheckpoint())
+		version.mayHavePages.Store(true)
 		f.inodes.recordPages(file.number)
 		f.startPolling()
-	}
+	})
+}
+
+func (v *pageVersion) setCheckpoint(checkpoint contents.Checkpoint) {
+	v.checkpoint = checkpoint
+	v.externalChangeCount.Store(checkpoint.ExternalChangeCount)
 }
 
 // markStale follows a failed write-back or a shortened read, after which clean pages differ from the file.
@@ -55,9 +68,12 @@ func (f *fileSystem) dropStalePages(nodeID uint64, file *openFile) (isTracked bo
 	}
 	version.mutex.Lock()
 	defer version.mutex.Unlock()
-	if count := shared.GetExternalChangeCount(); version.isStale.Swap(false) || version.externalChangeCount.Load() != count {
+	// Until the new checkpoint is set, adoptVersion must wait for the mutex.
+	if current := shared.GetCheckpoint(); version.isStale.Swap(false) {
 		f.loop.invalidateInode(nodeID, true)
-		version.externalChangeCount.Store(count) // Until here, adoptVersion must wait for the mutex.
+		version.setCheckpoint(current)
+	} else if current.ExternalChangeCount != version.checkpoint.ExternalChangeCount {
+		version.setCheckpoint(f.dropChangedPages(nodeID, file, shared))
 	}
 	return version.isTracked.Load()
 }

@@ -7,9 +7,11 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
+	"unsafe"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -233,5 +235,37 @@ func TestSeekFindsEndBesideDropsOfPages(t *testing.T) {
 		offset, err := file.Seek(0, io.SeekEnd)
 		require.NoError(t, err)
 		require.Equal(t, expected, offset)
+	}
+}
+
+// A pinned page that the kernel drops loses the bytes of its read. mincore(2) shows a drop without that race.
+func TestOnlyChangedPagesAreDropped(t *testing.T) {
+	const pageCount = 64
+	f, pageSize := startFixture(t), os.Getpagesize()
+	path := f.mount().Path("image")
+	writeFile(t, path, strings.Repeat("0", pageCount*pageSize))
+	file, other := openFile(t, path, os.O_RDWR), openFile(t, f.mount().Path("image"), os.O_WRONLY|os.O_SYNC)
+	mapping := mapFile(t, file, pageCount*pageSize)
+	require.NoError(t, unix.Mlock(mapping)) // Memory pressure must drop no page.
+	expected := bytes.Clone(mapping)
+	for round, changedPages := range [][]int{{0}, {5, 6, 63}, {6}, {31, 33}} {
+		for _, data := range [][]byte{mapping, expected} {
+			for offset := 0; offset < len(data); offset += 2 * pageSize {
+				data[offset] = byte('a' + round)
+			}
+		}
+		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+		for _, index := range changedPages {
+			writeAt(t, other, fmt.Sprint(round+1), int64(index*pageSize+100))
+			expected[index*pageSize+100] = byte('1' + round)
+		}
+		getOpenStatus(t, file)
+		residency := make([]byte, pageCount)
+		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&residency[0])))
+		require.Zero(t, errno)
+		for index, flags := range residency {
+			require.Equal(t, slices.Contains(changedPages, index), flags&1 == 0, "drop of page %d in round %d", index, round)
+		}
+		require.True(t, bytes.Equal(expected, mapping), "bytes in round %d", round)
 	}
 }
