@@ -98,7 +98,7 @@ func (f *FileSystem) ControlSnapshot(ctx context.Context, partition uint64, cont
 }
 
 // DeleteSnapshot deletes a snapshot. The servers free its memory and queue its contents in the background. After a failure it
-// may be incomplete; then repeat the call. The caller must have uid 0.
+// may be incomplete; then repeat the call. The caller must have uid 0, and with TLS an administrator's certificate.
 func (f *FileSystem) DeleteSnapshot(ctx context.Context, name string) error {
 	snapshot, err := f.findSnapshot(ctx, name)
 	if err == nil {

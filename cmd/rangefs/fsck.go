@@ -60,7 +60,7 @@ counted again, and with --data-dir a lost id of the store is restored. Run fsck 
 				if linksOrphans {
 					options.reportError(linkOrphans(ctx, options, cluster, report))
 					options.reportError(restoreStoreIDs(ctx, options, dataDirectory, report))
-				} else if len(report.UncheckedRecoveries) > 0 && report.ProblemCount == 0 {
+				} else if len(report.UncheckedRecoveries) > 0 {
 					options.reportError(fmt.Errorf("the usage and the snapshots of file system %q were not checked, since it has an unchecked recovery; "+
 						"run 'rangefs fsck %[1]s --link-orphans'", report.UncheckedRecoveries[0].FileSystem))
 				}

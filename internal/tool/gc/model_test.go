@@ -95,19 +95,28 @@ func runModel(t *testing.T, seed uint64) {
 		}, false)
 		require.NoError(t, err)
 		time.Sleep(2 * time.Second)
-		var names []string
-		steps := m.listSteps()
+		sequences, steps := slices.Clone(routines), m.listSteps()
 		for _, name := range slices.Sorted(maps.Keys(steps)) {
-			names = append(names, slices.Repeat([]string{name}, steps[name].weight)...)
+			sequences = append(sequences, slices.Repeat([][]string{{name}}, steps[name].weight)...)
 		}
-		for index := range modelStepCount {
-			name, _ := pickElement(m, names)
-			t.Logf("step %d: %s", index, name)
-			steps[name].run()
-			m.requireRestorable()
+		for index := 0; index < modelStepCount; {
+			names, _ := pickElement(m, sequences)
+			for _, name := range names {
+				index++
+				t.Logf("step %d: %s", index, name)
+				steps[name].run()
+				m.requireRestorable()
+			}
 		}
 		m.requireNoGarbage()
 	})
+}
+
+// routines are an operator's sequences that single draws would rarely produce.
+var routines = [][]string{
+	{"release a hold", "create a snapshot", "overwrite", "gc", "wait", "dump", "delete a snapshot", "delete a snapshot", "wait", "gc"},
+	{"dump with a hold", "grow", "dump", "overwrite all", "gc --retention 0"},
+	{"dump", "grow", "delete and load, and adopt", "gc --sweep --retention 0", "find lost objects"},
 }
 
 type modelStep struct {
@@ -117,7 +126,8 @@ type modelStep struct {
 
 func (m *model) listSteps() map[string]modelStep {
 	return map[string]modelStep{
-		"create": {5, m.addFiles}, "overwrite": {12, m.overwriteFiles}, "unlink": {3, func() { m.unlinkFile(false) }},
+		"create": {5, m.addFiles}, "overwrite": {12, func() { m.overwriteFiles(4) }}, "overwrite all": {0, func() { m.overwriteFiles(2 * len(m.files)) }},
+		"find lost objects": {0, m.requireNoLostObjects}, "unlink": {3, func() { m.unlinkFile(false) }},
 		"unlink an open file": {1, func() { m.unlinkFile(true) }}, "purge the trash": {1, m.purgeTrash},
 		"spill": {2, m.startSpill}, "commit a spill": {1, m.commitSpill}, "crash a writer": {1, m.abandonUpload},
 		"grow": {2, m.addPartition}, "create a snapshot": {4, m.addSnapshot}, "delete a snapshot": {4, m.removeSnapshot},
@@ -169,8 +179,8 @@ func (m *model) recordWrite(number uint64, data string) {
 	m.files[number] = data + m.files[number][min(len(data), len(m.files[number])):]
 }
 
-func (m *model) overwriteFiles() {
-	for range 4 {
+func (m *model) overwriteFiles(count int) {
+	for range count {
 		if number, found := m.pickFile(); found {
 			data := m.drawData()
 			m.overwrite(m.t, data, number)
@@ -234,9 +244,10 @@ func (m *model) abandonUpload() {
 }
 
 func (m *model) addPartition() {
-	if count := len(m.listPartitions()); count < 6 {
+	if count := len(m.listPartitions()); count < 8 {
 		m.addPartitions(count + 1)
 		time.Sleep(2 * time.Second)
+		m.addFiles()
 		m.addFiles()
 	}
 }
@@ -406,6 +417,18 @@ func (m *model) requireRestorable() {
 		actual := make([]byte, len(s.data))
 		require.NoError(m.t, object.Read(m.t.Context(), m.store, s.number, s.change.Extents[0], actual))
 		require.Equal(m.t, s.data, string(actual))
+	}
+}
+
+// requireNoLostObjects follows a load and a sweep of its lost contents without a retention.
+func (m *model) requireNoLostObjects() {
+	for key := range m.isStored {
+		number, _, _ := object.ParseKey(key)
+		isKnown := m.files[number]+m.trash[number] != ""
+		for _, files := range m.snapshots {
+			isKnown = isKnown || files[number] != ""
+		}
+		require.True(m.t, isKnown, "the object %s remains", key)
 	}
 }
 

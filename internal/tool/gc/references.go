@@ -16,7 +16,7 @@ import (
 // errDeletionsStopped means that a hold or a recovery leaves open which objects are needed.
 var errDeletionsStopped = errors.New("a hold or a recovery stops all deletions")
 
-// deleteUnreferenced is the only function that deletes objects of files. It deletes those of objects that nothing needs, and
+// deleteUnreferenced is the only function that deletes committed objects. It deletes those of objects that nothing needs, and
 // returns them. They were found in the partition at start, under historyID. After any failed check it deletes none.
 //
 // The order matters. An unreferenced object stays so, and so no hold or new owner that follows the later checks can need it.
