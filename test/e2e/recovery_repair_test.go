@@ -127,10 +127,12 @@ func TestOneSidedOperationsAreRepairable(t *testing.T) {
 func TestUsageIncludesLinkedOrphans(t *testing.T) {
 	t.Parallel()
 	f := startRecoveryFixture(t)
-	f.RequireSuccess("touch", "s:/file")
+	f.makeDirectoryInPartition("s:/shot", false)
+	f.RequireSuccess("touch", "s:/file", "s:/shot/frame", "s:/linked")
 	f.loseMutations(func() {
 		f.makeDirectoryInPartition("s:/lost/directory", true)
-		f.RequireSuccess("mv", "s:/file", "s:/lost/directory")
+		f.RequireSuccess("mv", "s:/file", "s:/shot", "s:/linked", "s:/lost/directory")
+		f.RequireSuccess("ln", "s:/lost/directory/linked", "s:/lost/directory/second")
 		f.RequireSuccess("du", "s:/") // Waits until every intent is resolved.
 	})
 	f.RequireFailure(1, "problems", "fsck", "s", "--link-orphans")
