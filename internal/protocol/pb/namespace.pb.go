@@ -998,7 +998,6 @@ type ContentsTolerance struct {
 	// A write or an append needs a file with this truncation id, whose version is no turn. extents_digest is the sum of the
 	// hashes of the extents that it replaces, each limited to one written range.
 	TruncationId  uint32 `protobuf:"fixed32,1,opt,name=truncation_id,json=truncationId,proto3" json:"truncation_id,omitempty"`
-	MaxChangeTime int64  `protobuf:"fixed64,2,opt,name=max_change_time,json=maxChangeTime,proto3" json:"max_change_time,omitempty"`
 	ExtentsDigest uint64 `protobuf:"fixed64,3,opt,name=extents_digest,json=extentsDigest,proto3" json:"extents_digest,omitempty"`
 	// A change of attributes needs a file with extents and this version.
 	Version       uint64 `protobuf:"fixed64,4,opt,name=version,proto3" json:"version,omitempty"`
@@ -1039,13 +1038,6 @@ func (*ContentsTolerance) Descriptor() ([]byte, []int) {
 func (x *ContentsTolerance) GetTruncationId() uint32 {
 	if x != nil {
 		return x.TruncationId
-	}
-	return 0
-}
-
-func (x *ContentsTolerance) GetMaxChangeTime() int64 {
-	if x != nil {
-		return x.MaxChangeTime
 	}
 	return 0
 }
@@ -1385,10 +1377,9 @@ const file_namespace_proto_rawDesc = "" +
 	"\x14expected_modify_time\x18\n" +
 	" \x01(\x10R\x12expectedModifyTime\x128\n" +
 	"\ttolerance\x18\v \x01(\v2\x1a.rangefs.ContentsToleranceR\ttolerance\x12+\n" +
-	"\x11turn_milliseconds\x18\f \x01(\rR\x10turnMilliseconds\"\xa1\x01\n" +
+	"\x11turn_milliseconds\x18\f \x01(\rR\x10turnMilliseconds\"y\n" +
 	"\x11ContentsTolerance\x12#\n" +
-	"\rtruncation_id\x18\x01 \x01(\aR\ftruncationId\x12&\n" +
-	"\x0fmax_change_time\x18\x02 \x01(\x10R\rmaxChangeTime\x12%\n" +
+	"\rtruncation_id\x18\x01 \x01(\aR\ftruncationId\x12%\n" +
 	"\x0eextents_digest\x18\x03 \x01(\x06R\rextentsDigest\x12\x18\n" +
 	"\aversion\x18\x04 \x01(\x06R\aversion\"\xd1\x05\n" +
 	"\x04Read\x12%\n" +

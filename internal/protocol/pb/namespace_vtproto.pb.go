@@ -178,7 +178,6 @@ func (m *ContentsTolerance) CloneVT() *ContentsTolerance {
 	}
 	r := new(ContentsTolerance)
 	r.TruncationId = m.TruncationId
-	r.MaxChangeTime = m.MaxChangeTime
 	r.ExtentsDigest = m.ExtentsDigest
 	r.Version = m.Version
 	if len(m.unknownFields) > 0 {
@@ -519,9 +518,6 @@ func (this *ContentsTolerance) EqualVT(that *ContentsTolerance) bool {
 		return false
 	}
 	if this.TruncationId != that.TruncationId {
-		return false
-	}
-	if this.MaxChangeTime != that.MaxChangeTime {
 		return false
 	}
 	if this.ExtentsDigest != that.ExtentsDigest {
@@ -1291,12 +1287,6 @@ func (m *ContentsTolerance) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x19
 	}
-	if m.MaxChangeTime != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MaxChangeTime))
-		i--
-		dAtA[i] = 0x11
-	}
 	if m.TruncationId != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.TruncationId))
@@ -1771,9 +1761,6 @@ func (m *ContentsTolerance) SizeVT() (n int) {
 	_ = l
 	if m.TruncationId != 0 {
 		n += 5
-	}
-	if m.MaxChangeTime != 0 {
-		n += 9
 	}
 	if m.ExtentsDigest != 0 {
 		n += 9
@@ -3514,16 +3501,6 @@ func (m *ContentsTolerance) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.TruncationId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
-		case 2:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field MaxChangeTime", wireType)
-			}
-			m.MaxChangeTime = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.MaxChangeTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		case 3:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExtentsDigest", wireType)
