@@ -3,7 +3,6 @@ package contents
 import (
 	"errors"
 	"math"
-	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -23,6 +22,8 @@ const (
 	bytesPerExtent  = 32 << 10
 	// Above hardExtentLimit a commit could soon be refused. So it waits for a compaction, which may then fill holes.
 	hardExtentLimit = inode.MaxFileExtents - 4*inode.MaxChangedExtents
+	// minHoleLength is the block of a local disk. A shorter hole saves no space there, and costs a request for each read here.
+	minHoleLength = 4096
 	// minFreedBytes is the space that the rewrite of one extent of a mostly unreferenced object must free.
 	minFreedBytes = 64 << 10
 	// maxCompactionConflicts bounds the refusals after one commit. The client that has caused them compacts too.
@@ -58,14 +59,21 @@ func (l *lostObjects) add(id uint64) {
 	l.ids[id] = true
 }
 
-// removeFrom returns extents with holes in place of the lost objects.
-func (l *lostObjects) removeFrom(extents extentList) extentList {
+// separate returns the extents of the other objects, and those of the lost ones.
+func (l *lostObjects) separate(extents extentList) (readable, lost extentList) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if len(l.ids) == 0 {
-		return extents
+		return extents, nil
 	}
-	return slices.DeleteFunc(slices.Clone(extents), func(extent client.Extent) bool { return l.ids[extent.ObjectID] })
+	for _, extent := range extents {
+		if l.ids[extent.ObjectID] {
+			lost = append(lost, extent)
+		} else {
+			readable = append(readable, extent)
+		}
+	}
+	return readable, lost
 }
 
 func getExtentLimit(allocatedBytes uint64) int {
@@ -152,7 +160,8 @@ func (s *inodeState) compact(mergesTail bool) {
 		v, err := s.loadAllExtents()
 		var replaced extentList
 		if err == nil {
-			if replaced = chooseCompaction(s.fileSystem.lostObjects.removeFrom(v.extents), v.info.Contents, mergesTail); len(replaced) == 0 {
+			readable, lost := s.fileSystem.lostObjects.separate(v.extents)
+			if replaced = chooseCompaction(readable, lost, v.info.Contents, mergesTail); len(replaced) == 0 {
 				return
 			}
 			if err = s.replaceExtents(v, replaced); errors.Is(err, errRepeat) {
@@ -245,7 +254,7 @@ func (s *inodeState) loadAllExtents() (*view, error) {
 }
 
 // chooseCompaction returns adjacent extents that one new object is to replace, or none.
-func chooseCompaction(extents extentList, contents *client.ContentsView, mergesTail bool) extentList {
+func chooseCompaction(extents, lost extentList, contents *client.ContentsView, mergesTail bool) extentList {
 	if tail := findFragmentedTail(extents); mergesTail && len(tail) > 0 {
 		return tail
 	}
@@ -257,7 +266,7 @@ func chooseCompaction(extents extentList, contents *client.ContentsView, mergesT
 			if isUrgent && count == minMergedExtents {
 				maxSpan = object.MaxLength
 			}
-			if densest := findDensestExtents(extents, count, isUrgent); len(densest) > 0 && getSpan(densest) <= maxSpan {
+			if densest := findDensestExtents(extents, lost, count, isUrgent); len(densest) > 0 && getSpan(densest) <= maxSpan {
 				return densest
 			} else if count == minMergedExtents {
 				break
@@ -285,12 +294,16 @@ func findFragmentedTail(extents extentList) (tail extentList) {
 	return tail
 }
 
-// findDensestExtents returns the count adjacent extents with the smallest span, or none if each choice has a forbidden hole.
-func findDensestExtents(extents extentList, count int, allowsHoles bool) (densest extentList) {
+// findDensestExtents returns the count adjacent extents with the smallest span, or none. They enclose none of lost, and a hole of
+// minHoleLength only with allowsHoles.
+func findDensestExtents(extents, lost extentList, count int, allowsHoles bool) (densest extentList) {
 	var runLength int
 	for last := range extents {
-		if runLength++; !allowsHoles && last > 0 && extents[last-1].End() != extents[last].Offset {
-			runLength = 1
+		if runLength++; last > 0 {
+			start, end := extents[last-1].End(), extents[last].Offset
+			if !allowsHoles && end-start >= minHoleLength || len(lost) > 0 && len(lost.intersect(start, end)) > 0 {
+				runLength = 1
+			}
 		}
 		if runLength >= count && (densest == nil || getSpan(extents[last+1-count:last+1]) < getSpan(densest)) {
 			densest = extents[last+1-count : last+1]

@@ -107,13 +107,37 @@ func TestWriteDuringACompactionIsNeitherDelayedNorLost(t *testing.T) {
 	})
 }
 
+func TestWriteIntoAHoleSurvivesItsCompaction(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m := f.addMachine(contents.Config{})
+		file, expected := f.open(m), bytes.Repeat([]byte("a\x00"), 65)
+		for offset := 0; offset < len(expected); offset += 2 {
+			f.write(file, "a", int64(offset))
+		}
+		resume := f.blockStep(object.StepRead)
+		require.NoError(t, file.Sync(f.ctx))
+		time.Sleep(time.Second)
+		info := file.Info()
+		id, err := object.Write(f.ctx, f.store, info.Inode, []byte("b"))
+		require.NoError(t, err)
+		require.NoError(t, getError(f.observer.metadata.ChangeExtents(f.ctx, info.Inode, client.ExtentChange{
+			Kind: client.ExtentWrite, UploadEpoch: info.Contents.UploadEpoch, Extents: []client.Extent{{Offset: 1, Length: 1, ObjectID: id, ObjectLength: 1}},
+		})))
+		expected[1] = 'b'
+		resume()
+		require.NoError(t, m.Close(f.ctx))
+		require.NotZero(t, m.Statistics().CompactionCount)
+		require.Equal(t, string(expected[:len(expected)-1]), f.readCommitted())
+	})
+}
+
 func TestCompactionStoresNoHole(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		const count = 2000
 		m := f.addMachine(contents.Config{})
 		file := f.open(m)
 		for index := range int64(count) {
-			f.write(file, "a", index<<12)
+			f.write(file, "a", index<<13)
 		}
 		require.NoError(t, m.Close(f.ctx))
 		require.EqualValues(t, count, f.open(f.observer).Info().Contents.AllocatedBytes)
@@ -123,17 +147,17 @@ func TestCompactionStoresNoHole(t *testing.T) {
 // Only the compaction of holes lets such a file take further writes.
 func TestSparseFileCanHaveMoreRangesThanExtents(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
-		const count = inode.MaxFileExtents + 2*inode.MaxChangedExtents
+		const count, stride = inode.MaxFileExtents + 2*inode.MaxChangedExtents, 4097
 		file := f.open(f.observer)
 		time.AfterFunc(time.Minute, f.blockStep(object.StepRead)) // The writer outruns the first compaction.
 		for index := range int64(count) {
-			if err := file.WriteAt(f.ctx, []byte("a"), 2*index); err != nil {
+			if err := file.WriteAt(f.ctx, []byte("a"), index*stride); err != nil {
 				t.Fatal(err)
 			}
 		}
 		require.NoError(t, file.Sync(f.ctx))
-		for _, offset := range []int64{0, count, 2*count - 2000} {
-			require.Equal(t, strings.Repeat("a\x00", 999), f.read(file, offset, 2*999))
+		for _, index := range []int64{0, count / 2, count - 101} {
+			require.True(t, strings.Repeat("a"+strings.Repeat("\x00", stride-1), 100) == f.read(file, index*stride, 100*stride))
 		}
 	})
 }

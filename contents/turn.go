@@ -28,6 +28,8 @@ type contention struct {
 	mayRequestTurn bool
 	// passedTurn is the turn of this commit, or the last one for which it has waited.
 	passedTurn uint64
+	// lacksTurns is set once the servers have ignored the request of one, as they do before cluster version 4.
+	lacksTurns bool
 }
 
 func (c *contention) recordConflict() {
@@ -44,7 +46,7 @@ func (c *commit) negotiateTurn(ctx context.Context, version uint64) error {
 	}
 	// A longer turn replaces a shorter one. So a commit that is slow, or has waited for long, need not find the file without one.
 	own, other := min(max(minTurn, attemptsPerTurn*c.attemptDuration, time.Since(c.firstConflictAt)), maxTurn), inode.GetTurnDuration(version)
-	if c.mayRequestTurn && own > other && c.unresolvedVersion == nil {
+	if c.mayRequestTurn && !c.lacksTurns && own > other && c.unresolvedVersion == nil {
 		c.mayRequestTurn = false
 		c.requestTurn(ctx, own)
 		return errRepeat
@@ -79,7 +81,7 @@ func (c *commit) requestTurn(ctx context.Context, duration time.Duration) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.passedTurn = result.Contents.Version
+	c.passedTurn, c.lacksTurns = result.Contents.Version, inode.GetTurnDuration(result.Contents.Version) == 0
 	c.advanceDepartures(&change, result, nil)
 	c.setView(r, c.view.withChange(&change, result), result.Contents.PreviousVersion)
 }

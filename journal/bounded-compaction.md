@@ -25,6 +25,7 @@ most. A budget of written bytes was the other option, but a program that opens t
 times the extents in the servers' memory for a file that is overwritten at random, and as many more requests to read it. From 8 GiB on the limit is
 that of the servers, so the rewrite for each write still grows with the size.
 
-**Only runs without a hole are merged,** except near the servers' limit, where the alternative is `EFBIG` and the loss of the write.
+**Only runs without a hole are merged,** except near the servers' limit, where the alternative is `EFBIG` and the loss of the write. A gap below 4 KiB does not count as a
+hole. At first it did, and a tester's 30,000 padded records then took 13 s to read from S3 instead of 0.07 s. `TestWriteIntoAHoleSurvivesItsCompaction` needs such a merge.
 
 **A lost object counts as a hole.** A delay after a failure would not get past it. The mount remembers up to 4,096 of them.

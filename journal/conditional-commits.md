@@ -39,7 +39,9 @@ At first nobody replaced a turn. Beside 15 faster writers of one range, a client
 the file without one. When a longer turn replaced a shorter one, a near client missed it instead. So the duration is also at least the time for which the commit has
 waited, and the oldest wins. The slowest of 6,466 commits then took 5 s. The first turns did not advance the change time, so other clients' truncations ignored them.
 
-The tolerance only admits more, so servers before cluster version 4 get the strict condition without it, and no turns.
+The tolerance only admits more, so servers before cluster version 4 get the strict condition without it, and no turns. A tester's distant append then starved
+beside three mounts of the former release. So once such servers have ignored the request of a turn, an append whose writer still waits is sent without a condition, as
+before. It can follow a retry's truncation, but replaces no byte. Writes and truncations stay conditional, and can wait for as long as such mounts commit without a pause.
 
 ## Mappings without a descriptor
 

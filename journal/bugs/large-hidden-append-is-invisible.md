@@ -14,7 +14,7 @@ The mount could not tell whether the system call had another part, and held the 
 
 ## Fix
 
-A read, a seek, `sync MOUNTPOINT` and a timer of 1 s pass the kernel's lock of the inode, which the system call holds, and end the append. A `stat` cannot,
+A read, `sync MOUNTPOINT` and a timer of 1 s pass the kernel's lock of the inode, which the system call holds, and end the append. A `stat` cannot,
 since the kernel sends the same request with that lock held.
 
 ## Test

@@ -86,6 +86,7 @@ func TestLargeInvisibleAppendIsCommittedWithoutAClose(t *testing.T) {
 	f, text := startSerialFixture(t), strings.Repeat("x", 900_000)
 	m, other := f.mountInPIDNamespace(), f.mount()
 	for name, commit := range map[string]func(file *os.File){
+		"read": func(file *os.File) { require.NoError(t, getError(file.ReadAt(make([]byte, len(text)), 0))) },
 		"sync": func(*os.File) { require.NoError(t, syncPath(m.Directory)) },
 	} {
 		file := openFile(t, m.Path(name), os.O_CREATE|os.O_RDWR|os.O_APPEND)
