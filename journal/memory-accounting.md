@@ -53,6 +53,13 @@ one for each 341 rows that have entered since the last.
 
 The times are from a busy machine.
 
+## The soak
+
+`TestMemorySoak` then passed 21 minutes with four servers of 384 MiB, on four cores that other tests shared: 7.5 million files, and nine rounds of a dump, `fsck`, `rm -r` of a quarter, reads of 256 snapshots,
+a restore, a restart and a repair. The highest resident size was 307 MiB, and no call failed. It reads each process's peak instead of using cgroups. Only its short form loses a zone of two servers.
+
+That short form at first read one heartbeat 1.5 s after the churn, and failed 2 of 24 runs. A follower applies a purge up to 300 ms late, and the heartbeat was a second old. It now waits for the budget.
+
 ## Cost
 
 - On a server with little live data the trash is smaller: 135 MiB of nominal size under a limit of 384 MiB, where it had 141 to 152. With the live data of the sizing, it is about equal by calculation.
