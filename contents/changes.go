@@ -27,6 +27,14 @@ func (f *File) GetCheckpoint() Checkpoint {
 	return Checkpoint{s.view, s.externalChangeCount, s.externalChangeCount - s.foundVersionCount}
 }
 
+// Refine returns later if that has the same bytes as c. It then knows the extents that reads have fetched since.
+func (c Checkpoint) Refine(later Checkpoint) Checkpoint {
+	if c.view != nil && c.view.getVersion() == later.view.getVersion() && c.ExternalChangeCount == later.ExternalChangeCount {
+		return later
+	}
+	return c
+}
+
 // FindChanges returns sorted ranges that cover each byte which a read since the checkpoint may have returned with another value than
 // it has at next. They include the commits of this FileSystem, and whatever it cannot compare.
 func (f *File) FindChanges(ctx context.Context, since Checkpoint) (changes []ByteRange, next Checkpoint) {

@@ -35,6 +35,7 @@ func (f *fileSystem) recordPageRead(file *openFile) {
 		f.trackPages(file)
 	})
 	file.hasCachedPages.Store(true)
+	file.pageVersion.refineCheckpoint(file.contents.Load())
 }
 
 // trackPages precedes the first moment at which the kernel may have a page of file.
@@ -54,6 +55,14 @@ func (f *fileSystem) trackPages(file *openFile) {
 func (v *pageVersion) setCheckpoint(checkpoint contents.Checkpoint) {
 	v.checkpoint = checkpoint
 	v.externalChangeCount.Store(checkpoint.ExternalChangeCount)
+}
+
+// refineCheckpoint takes the extents that earlier reads have fetched. It must not wait for a drop, which waits for the current read.
+func (v *pageVersion) refineCheckpoint(shared *contents.File) {
+	if shared != nil && v.mayHavePages.Load() && v.mutex.TryLock() {
+		defer v.mutex.Unlock()
+		v.checkpoint = v.checkpoint.Refine(shared.GetCheckpoint())
+	}
 }
 
 // markStale follows a failed write-back or a shortened read, after which clean pages differ from the file.

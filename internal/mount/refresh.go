@@ -69,7 +69,8 @@ func (f *fileSystem) notifyKernel(c call, file *openFile, truncationCount uint64
 		file.kernelSizes.recordLock(size)
 		f.raiseSizeBesideRead(c.nodeID, size)
 	})
-	f.loop.invalidateInode(c.nodeID, hasFailedRefresh || !f.dropStalePages(c.nodeID, file))
+	f.dropStalePages(c.nodeID, file)
+	f.loop.invalidateInode(c.nodeID, hasFailedRefresh)
 	return attributes, true
 }
 

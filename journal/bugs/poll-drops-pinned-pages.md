@@ -6,7 +6,7 @@ An independent tester of the fixes, a model. The [poll](../mount-page-coherence.
 
 ## Symptom
 
-A program read a local file with `O_DIRECT` into its shared mapping of a rangefs file, and called `msync`. Another mount wrote 8 bytes outside the mapped range every 0.3 s. Up to all 32 MiB kept their former contents.
+A program read a local file with `O_DIRECT` into its shared mapping of a rangefs file, and called `msync`. Another mount wrote 8 bytes outside the mapped range every 0.3 s. Up to all 32 MiB kept their former contents. And beside another mount's appends, a reader of a mapping of 256 MiB fetched all of it again each second.
 
 ## Cause
 
@@ -26,4 +26,4 @@ In return, no unchanged page is read again.
 
 ## Test
 
-`TestOnlyChangedPagesAreDropped`, `TestChangesCoverEveryByteThatMayDiffer`.
+`TestOnlyChangedPagesAreDropped`, `TestAppendDropsNoEarlierPage`, `TestChangesCoverEveryByteThatMayDiffer`.

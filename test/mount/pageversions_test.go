@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -238,6 +237,36 @@ func TestSeekFindsEndBesideDropsOfPages(t *testing.T) {
 	}
 }
 
+func listDroppedPages(t *testing.T, mapping []byte) (indexes []int) {
+	residency := make([]byte, len(mapping)/os.Getpagesize())
+	_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&residency[0])))
+	require.Zero(t, errno)
+	for index, flags := range residency {
+		if flags&1 == 0 {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+func TestAppendDropsNoEarlierPage(t *testing.T) {
+	const size = 1 << 20
+	f := startFixture(t)
+	otherPath := f.mount().Path("cache")
+	writeFile(t, otherPath, strings.Repeat("0", size))
+	file := openFile(t, f.mount().Path("cache"), os.O_RDONLY)
+	mapping := mapForReading(t, file, size)
+	require.NoError(t, unix.Madvise(mapping, unix.MADV_RANDOM))
+	require.NoError(t, errors.Join(unix.Mlock(mapping), writeDurably(otherPath, os.O_APPEND, "x")))
+	harness.WaitUntil(t, "the poll has raised the size", func() bool {
+		var cached unix.Statx_t
+		require.NoError(t, unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH|unix.AT_STATX_DONT_SYNC, unix.STATX_SIZE, &cached))
+		return cached.Size > size
+	})
+	require.NoError(t, tryFlock(file, unix.LOCK_SH)) // It waits for the end of that refresh.
+	require.Empty(t, listDroppedPages(t, mapping))
+}
+
 // A pinned page that the kernel drops loses the bytes of its read. mincore(2) shows a drop without that race.
 func TestOnlyChangedPagesAreDropped(t *testing.T) {
 	const pageCount = 64
@@ -260,12 +289,7 @@ func TestOnlyChangedPagesAreDropped(t *testing.T) {
 			expected[index*pageSize+100] = byte('1' + round)
 		}
 		getOpenStatus(t, file)
-		residency := make([]byte, pageCount)
-		_, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&mapping[0])), uintptr(len(mapping)), uintptr(unsafe.Pointer(&residency[0])))
-		require.Zero(t, errno)
-		for index, flags := range residency {
-			require.Equal(t, slices.Contains(changedPages, index), flags&1 == 0, "drop of page %d in round %d", index, round)
-		}
+		require.Equal(t, changedPages, listDroppedPages(t, mapping), "round %d", round)
 		require.True(t, bytes.Equal(expected, mapping), "bytes in round %d", round)
 	}
 }
