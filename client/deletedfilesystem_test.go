@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"errors"
 	"sync"
 	"syscall"
 	"testing"
@@ -62,6 +63,10 @@ func TestDeletionWaitsForIsolatedServers(t *testing.T) {
 		testcluster.WaitUntil(t, time.Minute, "the deletion has finished in the background", func() bool {
 			return getError(u.client.CreateFileSystem(f.ctx, fileSystemName, client.FileSystemOptions{})) == nil
 		})
+		// The deletion needs only a majority. If the remaining replica is the leader, it proposes the create, whose outcome is then unknown.
+		err = getError(u.Create(f.ctx, "file", 0o644))
+		require.ErrorContains(t, err, "file system was deleted")
+		require.True(t, errors.Is(err, syscall.ESTALE) != errors.Is(err, client.ErrUnknownOutcome), "%v", err)
 		require.ErrorIs(t, getError(u.Create(f.ctx, "file", 0o644)), syscall.ESTALE)
 	})
 }
