@@ -108,7 +108,7 @@ const (
 
 // ExtentChange is one atomic change of the extents of a file. It fails with
 //   - EUCLEAN if ExpectedVersion or ExpectedExtents does not match,
-//   - EKEYEXPIRED if UploadEpoch is not that of the partition,
+//   - EKEYEXPIRED if UploadEpoch is not that of the partition, or without ExpectedVersion during an AttributeChange.Turn,
 //   - ETOOMANYREFS if the file could exceed 262,144 extents,
 //   - EMEDIUMTYPE if the file is not empty and has [FormatForeign], and
 //   - EROFS if it has [FormatContentFile] before the upgrade of the file system's contents.

@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -88,6 +89,14 @@ func (p *Planner) hasToleratedExtents(tables *Tables, contents *fileContents) bo
 	return digest == tolerance.ExtentsDigest
 }
 
+// interruptsTurn reports whether a write without a condition falls within a turn. It comes from an earlier release, which knows no
+// turns, but repeats a change after EKEYEXPIRED.
+func (p *Planner) interruptsTurn(attributes *inode.Attributes, contents *fileContents) bool {
+	change, age := p.operation.ExtentChange, time.Duration(p.operation.Time-attributes.ChangeTime)
+	return p.operation.Version >= pb.CommandVersion_COMMAND_VERSION_4 && change.ExpectedVersion == nil && len(change.Extents) > 0 &&
+		change.Kind != pb.ExtentChangeKind_EXTENT_CHANGE_KIND_REPLACE && age.Abs() < inode.GetTurnDuration(contents.version)
+}
+
 func (p *Planner) planExtentChange(view LocalView) syscall.Errno {
 	operation, tables := &p.operation, view.GetTables()
 	number, change := operation.Inode, operation.ExtentChange
@@ -100,7 +109,8 @@ func (p *Planner) planExtentChange(view LocalView) syscall.Errno {
 	if errno := getFirstErrno(p.checkWritableFile(&attributes),
 		errnoUnless(isExpected || p.hasToleratedExtents(tables, &contents), syscall.EUCLEAN),
 		errnoUnless(!isReplacement || change.End <= attributes.Size && tables.hasExpectedExtents(number, &contents, change), syscall.EUCLEAN),
-		errnoUnless(len(change.Extents) == 0 || change.UploadEpoch == tables.contents.UploadEpoch, syscall.EKEYEXPIRED)); errno != 0 {
+		errnoUnless(len(change.Extents) == 0 || change.UploadEpoch == tables.contents.UploadEpoch, syscall.EKEYEXPIRED),
+		errnoUnless(!p.interruptsTurn(&attributes, &contents), syscall.EKEYEXPIRED)); errno != 0 {
 		return errno
 	}
 	if operation.Version >= pb.CommandVersion_COMMAND_VERSION_4 && tables.reusesObject(number, &contents, change) {

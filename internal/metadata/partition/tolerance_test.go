@@ -4,6 +4,7 @@ import (
 	"math"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -56,6 +57,21 @@ func TestToleranceAdmitsAFormerVersionOnlyWithoutAConflict(t *testing.T) {
 			require.Equal(t, test.expected[index], propose(mutation).Result.Errno, "%s: mutation %d", name, index)
 		}
 	}
+}
+
+func TestTurnRefusesUnconditionalWritesUntilItEnds(t *testing.T) {
+	f := newFixture(t, 100, 0)
+	number := f.createFile("file", nil)
+	propose := func(elapsed time.Duration, change *pb.AttributeChange, extents ...*pb.Extent) syscall.Errno {
+		f.entry.Time += int64(elapsed)
+		return f.propose(&pb.PartitionCommand{Session: f.newSession(), Mutation: &pb.Mutation{
+			Kind: pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS, Inode: number, Change: change, ExtentChange: &pb.ExtentChange{Kind: extentWrite, Extents: extents},
+		}}).Result.Errno
+	}
+	written := &pb.Extent{Length: 1, ObjectId: 1, ObjectLength: 1}
+	require.Zero(t, propose(time.Minute, &pb.AttributeChange{Fields: fieldGrowOnly, TurnMilliseconds: 1000}))
+	require.Equal(t, syscall.EKEYEXPIRED, propose(time.Second, nil, written))
+	require.Zero(t, propose(time.Second, nil, written))
 }
 
 func TestChangeThatReusesAnObjectIsRefused(t *testing.T) {
