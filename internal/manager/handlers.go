@@ -81,6 +81,7 @@ func (m *manager) serveOnLeader(ctx context.Context, handler func(context.Contex
 	if err := group.WaitReadBarrier(ctx); err != nil {
 		return m.newErrorReply(err)
 	}
+	m.confirmLeadership()
 	return m.newReply(handler(ctx))
 }
 

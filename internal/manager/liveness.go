@@ -165,11 +165,9 @@ func (m *manager) probeServer(ctx context.Context, p probe) {
 	}
 }
 
-// checkServers runs at every tick. pause is the time for which this process did not run, during
-// which no server could have been heard.
-func (c *controller) checkServers(pause time.Duration) {
+// checkServers runs at every tick.
+func (c *controller) checkServers() {
 	for _, s := range c.servers {
-		s.heartbeatTime = min(s.heartbeatTime+pause, c.clock.Now())
 		c.updateLiveness(s)
 		isEmpty := len(s.Partitions) == 0 && (len(s.Deletions) == 0 || !s.isLive)
 		if s.Record.State == pb.ServerState_SERVER_STATE_REMOVING && isEmpty && c.hasAllReports && c.countReplacedReplicas(s.Record.Name) == 0 {

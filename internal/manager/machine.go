@@ -81,6 +81,9 @@ func (s stateMachine) ObserveStatus(status multiraft.Status) {
 	if !status.IsServing || status.Term != m.status.Term {
 		m.controller = nil
 	}
+	if !m.status.IsServing || status.Term != m.status.Term {
+		m.confirmationTime = m.node.Clock.Now()
+	}
 	m.status = status
 	m.wakeReconciler()
 }

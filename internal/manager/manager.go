@@ -91,6 +91,10 @@ type manager struct {
 	coldStartID uint64
 	// controller is nil unless this manager is the serving leader.
 	controller *controller
+	// confirmationTime is when a request last passed a read barrier, or the term or the controller began.
+	confirmationTime time.Duration
+	// expiredController is the one that an interruption has ended, until the next exists.
+	expiredController *controller
 }
 
 // Run runs a manager until ctx ends. It returns an error if the manager cannot continue.
@@ -179,6 +183,7 @@ var errNotLeader = errors.New("no manager is known to lead")
 func (m *manager) withController(use func(c *controller) error) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	m.expireController()
 	switch {
 	case m.controller != nil:
 		return use(m.controller)

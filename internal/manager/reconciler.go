@@ -63,8 +63,8 @@ func (m *manager) runReconciler(ctx context.Context) error {
 func (m *manager) planPass(isTick bool) (commands []*pb.ManagerCommand, pushes []push, probes []probe) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if m.controller == nil {
-		if !m.status.IsServing {
+	if m.expireController(); m.controller == nil {
+		if !m.status.IsServing || m.isInterrupted() {
 			return nil, nil, nil
 		}
 		// Every supported release has version 2, so the controller never sees an earlier one.
@@ -74,6 +74,8 @@ func (m *manager) planPass(isTick bool) (commands []*pb.ManagerCommand, pushes [
 		m.node.Logger.Info("leading the managers", "term", m.status.Term, "partition_count", len(m.state.Partitions))
 		m.controller = newController(&m.config, m.state, m.node.Clock, m.node.Logger, m.state.Counters.TermOffset+m.status.Term)
 		m.controller.restoreServerSilences(m.serverSilences)
+		m.controller.continueTerm(m.expiredController)
+		m.expiredController, m.confirmationTime = nil, m.node.Clock.Now()
 	}
 	c := m.controller
 	c.planVersionRaise(m.status.Descriptor)
@@ -130,11 +132,8 @@ func (c *controller) reconcile(isTick bool) {
 
 func (c *controller) runTimers() {
 	now := c.clock.Now()
-	pause := now - c.tickTime
-	if c.tickTime = now; pause < time.Second {
-		pause = 0
-	}
-	c.checkServers(pause)
+	c.tickTime = now
+	c.checkServers()
 	c.reviewSlowServers()
 	c.expireGrace()
 	c.sweepPartitions()

@@ -180,6 +180,9 @@ func (p *partition) getFillLevel() byte {
 func (m *manager) getPartitionSlice(_ context.Context, peer *rpc.Peer, request *pb.PartitionSliceRequest) (*pb.PartitionList, error) {
 	list := new(pb.PartitionList)
 	return list, m.withFileSystem(peer, request.FileSystemName, func(c *controller, f *fileSystem) error {
+		if err := c.checkReportsComplete(); err != nil {
+			return err
+		}
 		list.FileSystemId, list.RouteVersion = f.Record.Id, f.Route.Version()
 		entries := f.Route.Entries()
 		entries = entries[min(len(entries), int(request.FirstIndex)):]
