@@ -61,6 +61,10 @@ type Trace struct {
 	startTime      time.Duration
 }
 
+// MonitoringGID marks the reads of the dashboard and of `rangefs top`, which count toward no client or directory. No process
+// has it, since Linux reserves (gid_t) -1.
+const MonitoringGID = 1<<32 - 1
+
 // Begin marks the arrival of a request.
 func (r *Recorder) Begin(trace *Trace) {
 	if trace.remainingCount != 0 {
@@ -114,7 +118,7 @@ func (r *Recorder) endSample(trace *Trace, operation Operation, request *pb.Requ
 	if isExecuted {
 		r.latencies[operation].Observe(now - trace.startTime)
 	}
-	if !operation.isRead() && !operation.isMutation() {
+	if !operation.isRead() && !operation.isMutation() || operation.isRead() && request.GetCredentials().GetGid() == MonitoringGID {
 		return
 	}
 	client := clientKey{request.FileSystemId, request.GetCredentials().GetUid(), host[:min(len(host), maxHostLength)]}

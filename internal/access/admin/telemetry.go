@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// activityTimeout bounds the wait for one server.
-	activityTimeout = 1500 * time.Millisecond
+	// ActivityTimeout bounds the wait for one server.
+	ActivityTimeout = 1500 * time.Millisecond
 	// maxActivityCalls bounds the servers that are asked at once.
 	maxActivityCalls = 128
 )
@@ -38,7 +38,7 @@ func (c *Client) CollectActivity(ctx context.Context, servers []*pb.ServerInfo, 
 			continue
 		}
 		calls.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, activityTimeout)
+			ctx, cancel := context.WithTimeout(ctx, ActivityTimeout)
 			defer cancel()
 			activity := new(pb.ServerActivity)
 			if c.pool.Call(ctx, server.Address, rpc.Method(pb.TelemetryMethod_TELEMETRY_METHOD_GET_ACTIVITY), request, activity) == nil {

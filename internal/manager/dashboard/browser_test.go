@@ -53,6 +53,11 @@ func openPage(tab context.Context, t *testing.T, url string) (evaluateScript fun
 	return evaluateScript, waitForText
 }
 
+func waitUntilTrue(t *testing.T, evaluateScript func(string) string, expression string) {
+	t.Helper()
+	require.Eventually(t, func() bool { return evaluateScript(expression) == "true" }, browserTimeout/2, 50*time.Millisecond, expression)
+}
+
 func TestPageInBrowser(t *testing.T) {
 	tab := startBrowser(t)
 	dashboard, cluster := startDashboard(t)

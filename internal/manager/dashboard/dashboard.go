@@ -6,6 +6,7 @@ import (
 	"context"
 	"embed"
 	"encoding/json"
+	"fmt"
 	"io/fs"
 	"net/http"
 	"strconv"
@@ -21,8 +22,10 @@ const (
 	// idlePollInterval keeps a coarse history while no page is open.
 	idlePollInterval = 15 * time.Second
 	managerTimeout   = 3 * time.Second
-	// fileSystemTimeout bounds the time for which an unavailable partition delays the page of its file system.
-	fileSystemTimeout = 8 * time.Second
+	// fileSystemTimeout leaves time for the managers and the servers after the reads of an unavailable partition.
+	fileSystemTimeout = 12 * time.Second
+	// maxConcurrentReports bounds the requests of /api/filesystem in progress. A further one is refused.
+	maxConcurrentReports = 64
 	// sliceLength is the count of partitions in one answer of /api/partitions.
 	sliceLength = 8
 
@@ -49,10 +52,11 @@ type FileSystemCollector interface {
 
 // Dashboard is an http.Handler, which answers while Run runs.
 type Dashboard struct {
-	cluster Cluster
-	// collectors holds the only one while no request uses it.
-	collectors chan FileSystemCollector
-	routes     *http.ServeMux
+	cluster   Cluster
+	collector FileSystemCollector
+	// reports is a semaphore for the calls of collector.
+	reports chan struct{}
+	routes  *http.ServeMux
 	// stateRequests carries a channel, with capacity for one value, for the encoded state.
 	stateRequests chan chan []byte
 	stopped       chan struct{}
@@ -61,8 +65,7 @@ type Dashboard struct {
 // New returns a Dashboard.
 func New(cluster Cluster, collector FileSystemCollector) *Dashboard {
 	d := &Dashboard{cluster: cluster, routes: http.NewServeMux(), stateRequests: make(chan chan []byte), stopped: make(chan struct{})}
-	d.collectors = make(chan FileSystemCollector, 1)
-	d.collectors <- collector
+	d.collector, d.reports = collector, make(chan struct{}, maxConcurrentReports)
 	files, _ := fs.Sub(assets, "assets") // The name is valid.
 	d.routes.Handle("GET /", http.FileServerFS(files))
 	d.routes.HandleFunc("GET /api/state", d.serveState)
@@ -141,19 +144,21 @@ func (d *Dashboard) servePartitions(response http.ResponseWriter, request *http.
 }
 
 func (d *Dashboard) serveFileSystem(response http.ResponseWriter, request *http.Request) {
-	var collector FileSystemCollector
 	select {
-	case collector = <-d.collectors:
-	case <-request.Context().Done():
+	case d.reports <- struct{}{}:
+		defer func() { <-d.reports }()
+	default:
+		http.Error(response, fmt.Sprintf("this manager is already collecting %d reports of file systems", maxConcurrentReports), http.StatusServiceUnavailable)
 		return
 	}
 	ctx, cancel := context.WithTimeout(request.Context(), fileSystemTimeout)
 	defer cancel()
-	report, err := collector.CollectFileSystem(ctx, request.FormValue("fs"), request.FormValue("path"))
-	if d.collectors <- collector; err != nil {
+	report, err := d.collector.CollectFileSystem(ctx, request.FormValue("fs"), request.FormValue("path"))
+	if err != nil {
 		http.Error(response, err.Error(), http.StatusBadGateway)
 		return
 	}
+	escapePaths(report)
 	response.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(response).Encode(report) // The page asks again.
 }

@@ -1,8 +1,12 @@
 package dashboard
 
 import (
+	"net/url"
+	"strings"
+
 	"github.com/mulberry-render-works/rangefs/internal/manager/health"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/tool/top"
 )
 
 // The documents are private to the page in assets. Times are Unix milliseconds, and latencies seconds.
@@ -36,8 +40,12 @@ func getServerState(server *pb.ServerInfo) string {
 		return "drained"
 	case server.IsStalled:
 		return "stalled"
+	case server.IsStarting:
+		return "starting"
 	case !server.IsLive:
 		return "down"
+	case server.SlowCause != pb.SlowCause_SLOW_CAUSE_NONE:
+		return "slow"
 	case !isActive:
 		return "draining"
 	}
@@ -51,6 +59,19 @@ type fileSystemDocument struct {
 	// States and FillLevels are those of pb.FileSystemOverview.
 	States     string `json:"states"`
 	FillLevels string `json:"fill_levels"`
+}
+
+// escapePaths percent-encodes the names in the paths of report, since JSON cannot carry bytes that are not UTF-8.
+func escapePaths(report *top.FileSystemReport) {
+	escapePath := func(path string) string { return strings.ReplaceAll(url.QueryEscape(path), "%2F", "/") }
+	for _, rows := range [][]top.DirectoryUsage{report.Usage, report.Quotas} {
+		for index := range rows {
+			rows[index].Path = escapePath(rows[index].Path)
+		}
+	}
+	for index := range report.Directories {
+		report.Directories[index].Path = escapePath(report.Directories[index].Path)
+	}
 }
 
 // historyPoint describes the interval since the previous point. A latency is zero if it had no sample.

@@ -6,7 +6,6 @@ import (
 	"net/http/httptest"
 	"path"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
@@ -62,7 +61,8 @@ func TestFileSystemPageByKeyboardOnAPhone(t *testing.T) {
 	waitForText("#usage", markupName+"/"+markupName)
 
 	evaluateScript("(window.focused = document.querySelectorAll('#usage a')[300]).focus()")
-	require.Eventually(t, func() bool { return evaluateScript("focused.isConnected") == "false" }, browserTimeout/2, 50*time.Millisecond, "a poll replaces the rows")
+	evaluateScript("window.firstRow = document.querySelector('#usage td').parentElement, firstRow.replaceChildren()")
+	waitUntilTrue(t, evaluateScript, "firstRow.hasChildNodes()") // A poll has rendered the rows again.
 	require.Equal(t, "true", evaluateScript("document.activeElement.href === focused.href && document.querySelector('#usage').scrollTop > 0"))
 	require.Equal(t, "true,1", evaluateScript("[document.documentElement.scrollWidth <= innerWidth, document.images.length]"))
 }

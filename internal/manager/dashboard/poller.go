@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/health"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/telemetry"
@@ -13,6 +14,9 @@ import (
 
 // historyDuration and maxStateAge bound the history at 600 points.
 const historyDuration = 15 * time.Minute
+
+// timeoutSlack is how long after its timeout a call of a running process may return.
+const timeoutSlack = 250 * time.Millisecond
 
 // poller turns the counters of successive polls into rates and quantiles.
 type poller struct {
@@ -33,13 +37,11 @@ func newPoller(cluster Cluster) *poller {
 }
 
 func (p *poller) poll(ctx context.Context) *stateDocument {
-	managerErr := p.pollManagers(ctx)
-	if managerErr != nil {
-		for _, server := range p.servers {
-			server.IsLive, server.IsStalled = true, false // Each may have returned, so each is polled.
-		}
+	answers := p.collectAnswers(ctx)
+	if answers.isLate {
+		answers = p.collectAnswers(ctx)
 	}
-	measurements := p.pollServers(ctx)
+	managerErr, measurements := answers.managerErr, p.measureServers(answers.activityTime, answers.activities)
 	state := &stateDocument{ClusterID: fmt.Sprintf("%016x", p.status.ClusterId), Status: p.status, History: p.history,
 		Servers: []serverDocument{}, FileSystems: []fileSystemDocument{}}
 	for index, server := range p.servers {
@@ -63,6 +65,31 @@ func (p *poller) poll(ctx context.Context) *stateDocument {
 	return state
 }
 
+// pollAnswers is what one poll has received besides the fields that pollManagers sets.
+type pollAnswers struct {
+	managerErr   error
+	activityTime time.Time
+	// activities is parallel to poller.servers.
+	activities []*pb.ServerActivity
+	// isLate means that a step has outlasted its timeout, as in a pause of this process. Its answers are then old, and its
+	// failures say nothing about the cluster.
+	isLate bool
+}
+
+func (p *poller) collectAnswers(ctx context.Context) (answers pollAnswers) {
+	startTime := time.Now()
+	if answers.managerErr = p.pollManagers(ctx); answers.managerErr != nil {
+		for _, server := range p.servers {
+			// Each may have returned, so each is polled.
+			server.IsLive, server.IsStalled, server.IsStarting, server.SlowCause = true, false, false, pb.SlowCause_SLOW_CAUSE_NONE
+		}
+	}
+	answers.activityTime = time.Now()
+	answers.activities = p.cluster.CollectActivity(ctx, p.servers, &pb.ActivityRequest{})
+	answers.isLate = answers.activityTime.Sub(startTime) > managerTimeout+timeoutSlack || time.Since(answers.activityTime) > admin.ActivityTimeout+timeoutSlack
+	return answers
+}
+
 func (p *poller) pollManagers(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, managerTimeout)
 	defer cancel()
@@ -84,15 +111,14 @@ func (p *poller) pollManagers(ctx context.Context) error {
 
 type serverMeasurement struct{ requestRate, fsyncP99 float64 }
 
-// pollServers adds a point to the history. The result is parallel to p.servers.
-func (p *poller) pollServers(ctx context.Context) (measurements []serverMeasurement) {
-	now, previousActivities := time.Now(), p.activities
+// measureServers adds a point to the history. The result is parallel to p.servers.
+func (p *poller) measureServers(now time.Time, activities []*pb.ServerActivity) (measurements []serverMeasurement) {
+	previousActivities := p.activities
 	seconds := now.Sub(p.activityTime).Seconds()
 	p.activities, p.activityTime = map[uint64]*pb.ServerActivity{}, now
 	measurements = make([]serverMeasurement, len(p.servers))
 	point, hasData := historyPoint{Time: now.UnixMilli()}, false
 	var reads, mutations, fsyncs telemetry.Buckets
-	activities := p.cluster.CollectActivity(ctx, p.servers, &pb.ActivityRequest{})
 	for index, current := range activities {
 		storeID := p.servers[index].StoreId
 		previous := previousActivities[storeID]

@@ -5,17 +5,22 @@ import (
 	"errors"
 	"path"
 	"slices"
+	"sync"
 	"syscall"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 const (
 	// maxComparedDirectories bounds the subdirectories whose usage one report reads.
 	maxComparedDirectories = 2000
 	readConcurrency        = 32
+	// readTimeout bounds the time for which an unavailable partition delays a report.
+	readTimeout = 5 * time.Second
 )
 
 // FileSystemReport describes one file system. The lists of load have at most MaxLimit rows, the busiest first.
@@ -29,6 +34,12 @@ type FileSystemReport struct {
 	IsUsagePartial bool              `json:"is_usage_partial"`
 	Quotas         []DirectoryUsage  `json:"quotas"`
 	Snapshots      []client.Snapshot `json:"snapshots"`
+	// InodeCount is a lower bound while UnavailablePartitionCount is not zero. InodeQuota is that of the file system, or zero.
+	InodeCount                uint64 `json:"inode_count"`
+	InodeQuota                uint64 `json:"inode_quota"`
+	UnavailablePartitionCount int    `json:"unavailable_partition_count"`
+	// ClientRules has the limits and blocks of all hosts.
+	ClientRules []*pb.ClientRule `json:"client_rules"`
 	// Errors says why a list is empty, by its JSON name. The others are still valid.
 	Errors map[string]string `json:"errors"`
 }
@@ -54,9 +65,24 @@ func newDirectoryUsage(path string, usage client.DirectoryUsage) DirectoryUsage 
 }
 
 // CollectFileSystem reports on the file system called name, with the usage below directoryPath. The reads of its partitions end
-// with ctx, and their failure leaves the lists of load.
+// after readTimeout, and their failure leaves the lists of load. Those are collected last, so that they are current.
 func (c *Collector) CollectFileSystem(ctx context.Context, name, directoryPath string) (*FileSystemReport, error) {
+	fileSystem, err := openForMonitoring(ctx, c.connection, name)
+	if err != nil {
+		return nil, err
+	}
+	report := c.readPartitions(ctx, fileSystem, directoryPath)
 	managers := c.connection.Admin()
+	info, err := managers.GetFileSystem(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	report.InodeQuota = info.Settings.GetInodeQuota()
+	rules, err := managers.GetClientRules(ctx)
+	if err != nil {
+		return nil, err
+	}
+	report.ClientRules = rules.GetRules().GetRules()
 	list, err := managers.ListPartitions(ctx, name)
 	if err != nil {
 		return nil, err
@@ -65,26 +91,14 @@ func (c *Collector) CollectFileSystem(ctx context.Context, name, directoryPath s
 	if err != nil {
 		return nil, err
 	}
-	fileSystem, err := c.connection.OpenFileSystem(ctx, name)
-	if err != nil {
-		return nil, err
-	}
-	fileSystem = fileSystem.WithCredentials(client.Credentials{})
-	report := &FileSystemReport{Errors: map[string]string{}}
-	var usageError, quotaError, snapshotError error
-	var reads errgroup.Group
-	reads.Go(func() error {
-		report.Usage, report.IsUsagePartial, usageError = readUsage(ctx, fileSystem, directoryPath)
-		return nil
-	})
-	reads.Go(func() error {
-		report.Snapshots, snapshotError = fileSystem.ListSnapshots(ctx)
-		return nil
-	})
 
 	indexes := map[string]int{}
 	for _, info := range list.Partitions {
 		report.RequestsPerSecond += info.RequestsPerSecond
+		report.InodeCount += info.Report.GetInodeCount()
+		if info.LeaderName == "" {
+			report.UnavailablePartitionCount++
+		}
 		report.Partitions = append(report.Partitions, Partition{name, info.Id, info.RequestsPerSecond, info.LeaderName, info.Report.GetInodeCount()})
 		if _, isListed := indexes[info.LeaderName]; !isListed {
 			indexes[info.LeaderName], report.Servers = len(report.Servers), append(report.Servers, Server{Name: info.LeaderName})
@@ -95,15 +109,26 @@ func (c *Collector) CollectFileSystem(ctx context.Context, name, directoryPath s
 	report.Partitions = selectBusiest(report.Partitions, MaxLimit, func(row Partition) float64 { return row.RequestsPerSecond })
 	report.Servers = selectBusiest(report.Servers, len(report.Servers), func(row Server) float64 { return row.RequestsPerSecond })
 	c.addActivity(ctx, &report.Report, servers.Servers, map[uint64]string{list.FileSystemId: name}, MaxLimit)
-	report.Quotas, quotaError = c.readQuotas(ctx, fileSystem)
+	return report, nil
+}
 
-	_ = reads.Wait() // Each read keeps its own error.
+// readPartitions returns a report with the usage, the quotas and the snapshots.
+func (c *Collector) readPartitions(ctx context.Context, fileSystem *client.FileSystem, directoryPath string) *FileSystemReport {
+	ctx, cancel := context.WithTimeout(ctx, readTimeout)
+	defer cancel()
+	report := &FileSystemReport{Errors: map[string]string{}}
+	var usageError, quotaError, snapshotError error
+	var reads sync.WaitGroup
+	reads.Go(func() { report.Usage, report.IsUsagePartial, usageError = readUsage(ctx, fileSystem, directoryPath) })
+	reads.Go(func() { report.Snapshots, snapshotError = fileSystem.ListSnapshots(ctx) })
+	reads.Go(func() { report.Quotas, quotaError = c.readQuotas(ctx, fileSystem) })
+	reads.Wait()
 	for list, err := range map[string]error{"usage": usageError, "quotas": quotaError, "snapshots": snapshotError} {
 		if err != nil {
 			report.Errors[list] = err.Error()
 		}
 	}
-	return report, nil
+	return report
 }
 
 func readUsage(ctx context.Context, fileSystem *client.FileSystem, directoryPath string) (rows []DirectoryUsage, isPartial bool, err error) {

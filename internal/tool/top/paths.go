@@ -40,9 +40,11 @@ func newPathResolver(connection *client.Client) *pathResolver {
 func (r *pathResolver) resolvePaths(ctx context.Context, directories []Directory) {
 	ctx, cancel := context.WithTimeout(ctx, resolveTimeout)
 	defer cancel()
+	r.mutex.Lock()
 	if len(r.names) > maxCachedNames {
 		clear(r.names)
 	}
+	r.mutex.Unlock()
 	var resolutions sync.WaitGroup
 	for index := range directories {
 		resolutions.Go(func() { directories[index].Path, _ = r.resolvePath(ctx, directories[index]) })
@@ -54,12 +56,10 @@ func (r *pathResolver) resolvePath(ctx context.Context, directory Directory) (pa
 	if directory.Inode == inode.Root {
 		return "/", nil
 	}
-	fileSystem, err := r.connection.OpenFileSystem(ctx, directory.FileSystem)
+	fileSystem, err := openForMonitoring(ctx, r.connection, directory.FileSystem)
 	if err != nil {
 		return "", err
 	}
-	// An administrator sees every directory.
-	fileSystem = fileSystem.WithCredentials(client.Credentials{})
 	for number := directory.Inode; number != inode.Root; {
 		parent, err := fileSystem.LookupAt(ctx, number, "..")
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/telemetry"
 )
 
 const (
@@ -62,8 +63,7 @@ type Client struct {
 	RequestsPerSecond float64 `json:"requests_per_second"`
 }
 
-// Collector produces reports. It remembers the names of directories between them, and is not safe for
-// concurrent use.
+// Collector produces reports. It remembers the names of directories between them, and is safe for concurrent use.
 type Collector struct {
 	connection *client.Client
 	resolver   *pathResolver
@@ -72,6 +72,15 @@ type Collector struct {
 // NewCollector returns a Collector. connection needs the admin role.
 func NewCollector(connection *client.Client) *Collector {
 	return &Collector{connection: connection, resolver: newPathResolver(connection)}
+}
+
+// openForMonitoring returns a file system whose reads see every directory, and are not listed as a client's load.
+func openForMonitoring(ctx context.Context, connection *client.Client, name string) (*client.FileSystem, error) {
+	fileSystem, err := connection.OpenFileSystem(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	return fileSystem.WithCredentials(client.Credentials{GID: telemetry.MonitoringGID}), nil
 }
 
 // Collect returns at most limit rows of each list. It asks the managers' leader twice and each server once.

@@ -9,6 +9,19 @@ export function createElement(tag, className, ...children) {
 
 export const createLink = (href, label) => Object.assign(createElement("a", "", label), { href });
 
+// Like replaceChildren, but keeps the nodes that have not changed, and so the text selection and the focus in them.
+export function updateChildren(parent, ...children) {
+  const nodes = children.map((child) => (typeof child === "string" ? document.createTextNode(child) : child));
+  const getTag = (node) => (node.nodeType === Node.TEXT_NODE ? node : node.cloneNode());
+  nodes.forEach((node, index) => {
+    const old = parent.childNodes[index];
+    if (!old) parent.append(node);
+    else if (getTag(old).isEqualNode(getTag(node))) updateChildren(old, ...node.childNodes);
+    else old.replaceWith(node);
+  });
+  while (parent.childNodes.length > nodes.length) parent.lastChild.remove();
+}
+
 // Calls render, and gives the focus to the replacement of the link or the canvas that had it.
 export function keepFocus(render) {
   const { href, ariaLabel } = document.activeElement;
@@ -18,6 +31,10 @@ export function keepFocus(render) {
   const candidates = [...container.querySelectorAll("a, canvas")];
   (candidates.find((element) => element.href === href && element.ariaLabel === ariaLabel) ?? container).focus({ preventScroll: true });
 }
+
+export const createMark = (level, ...children) => createElement("span", `key ${level}`, ...children);
+
+export const formatClientRule = (rule) => (rule.is_blocked ? "blocked" : `limited to ${formatExact(rule.requests_per_second)} requests/s`);
 
 export const getElement = (id) => document.getElementById(id);
 

@@ -1,9 +1,10 @@
 // The partitions of each file system, in the order of their inode ranges, as cells on a canvas.
 
-import { createElement, createKey, createLink, createTable, formatCompact, formatExact, getColor, getElement, prepareCanvas } from "./elements.js";
+import { createElement, createKey, createLink, createMark, createTable, formatCompact, formatExact, getColor, getElement, prepareCanvas, updateChildren } from "./elements.js";
 
 const MAX_FILE_SYSTEM_COUNT = 8;
 const MAX_CANVAS_HEIGHT = 96;
+const FETCH_TIMEOUT_MILLISECONDS = 4000;
 const MAX_FILL_LEVEL = 9;
 // The partitions in one answer of api/partitions.
 const DETAIL_ROW_COUNT = 8;
@@ -15,6 +16,8 @@ const CELL_SIZES = [[16, 32], [10, 22], [7, 14], [6, 6], [4, 4], [3, 3], [2, 2],
 // The file system and the first partition whose details are shown, and the table of those.
 let selection = null;
 const details = createElement("div", "table details");
+// The rows that are shown, by name. They outlast a poll, and with them the scroll position and the focus.
+let rowsByName = new Map();
 
 function computeLayout(partitionCount, width) {
   const countRows = ([cellWidth]) => Math.ceil(partitionCount / Math.floor(width / cellWidth));
@@ -73,7 +76,8 @@ async function loadDetails(states) {
   if (!requested) return;
   let content;
   try {
-    const response = await fetch(`api/partitions?${new URLSearchParams({ fs: requested.name, first: requested.firstIndex })}`);
+    const response = await fetch(`api/partitions?${new URLSearchParams({ fs: requested.name, first: requested.firstIndex })}`,
+      { signal: AbortSignal.timeout(FETCH_TIMEOUT_MILLISECONDS) });
     if (!response.ok) throw new Error(await response.text());
     const rows = (await response.json()).map((partition, offset) => {
       const state = STATES[states[requested.firstIndex + offset]] ?? "open";
@@ -87,10 +91,28 @@ async function loadDetails(states) {
   } catch (error) {
     content = error.message;
   }
-  if (selection === requested) details.replaceChildren(content);
+  if (selection === requested) updateChildren(details, content);
 }
 
 const linkFileSystem = (name) => createLink(`filesystem.html?${new URLSearchParams({ name })}`, name);
+
+const getFault = ({ states }) => [..."ud"].filter((letter) => states.includes(letter)).map((letter) => STATES[letter])[0];
+
+// Moves no row that stays, since that would reset it. Both lists are in the order of the names.
+function arrangeRows(container, names) {
+  const createRow = () => createElement("div", "file-system", createElement("div", "summary"), createElement("canvas", ""));
+  rowsByName.forEach((row, name) => names.includes(name) || row.remove());
+  rowsByName = new Map(names.map((name) => [name, rowsByName.get(name) ?? createRow()]));
+  [...rowsByName.values()].forEach((row, index) => row.isConnected || container.insertBefore(row, container.children[index] ?? null));
+}
+
+function renderOthers(others) {
+  const createItem = (fileSystem) => {
+    const [link, fault] = [linkFileSystem(fileSystem.name), getFault(fileSystem)];
+    return fault ? createMark(fault, link, ` (${fault})`) : link;
+  };
+  updateChildren(getElement("other-file-systems"), ...others.flatMap((fileSystem, index) => [index ? ", " : "Others: ", createItem(fileSystem)]));
+}
 
 export function renderRanges(fileSystems, areManagersDown) {
   getElement("state-legend").replaceChildren(...[..."osfdu"].map((letter) => createKey(STATES[letter], STATES[letter])));
@@ -104,22 +126,21 @@ export function renderRanges(fileSystems, areManagersDown) {
     .sort((a, b) => a.name.localeCompare(b.name));
   const container = getElement("file-systems");
   container.classList.toggle("is-outdated", areManagersDown);
-  container.replaceChildren(...shown.map(({ name, states, inode_count: inodeCount, request_rate: requestRate }) => {
+  arrangeRows(container, shown.map(({ name }) => name));
+  for (const fileSystem of shown) {
+    const { name, states, inode_count: inodeCount, request_rate: requestRate } = fileSystem;
     const inodes = `${formatCompact(inodeCount)} inodes${states.includes("u") ? " or more" : ""}`;
     const activity = areManagersDown ? "as of the managers' last answer" : `${formatCompact(requestRate)} requests/s`;
     const figures = `${formatExact(states.length)} partitions · ${inodes} · ${activity}`;
-    const summary = createElement("div", "summary", createElement("strong", "", linkFileSystem(name)), createElement("span", "muted", figures));
-    return createElement("div", "file-system", summary, createElement("canvas", ""));
-  }));
-  container.querySelectorAll("canvas").forEach((canvas, index) => {
-    drawCells(canvas, shown[index]);
-    if (shown[index].name === selection?.name) {
-      canvas.after(details);
-      loadDetails(shown[index].states);
+    const [summary, canvas] = rowsByName.get(name).children;
+    updateChildren(summary, createElement("strong", "", linkFileSystem(name)), createElement("span", "muted", figures));
+    drawCells(canvas, fileSystem);
+    if (name === selection?.name) {
+      if (canvas.nextSibling !== details) canvas.after(details);
+      loadDetails(states);
     }
-  });
-  const others = matches.filter((fileSystem) => !shown.includes(fileSystem));
-  getElement("other-file-systems").replaceChildren(...others.flatMap(({ name }, index) => [index ? ", " : "Others: ", linkFileSystem(name)]));
+  }
+  renderOthers(matches.filter((fileSystem) => !shown.includes(fileSystem)).sort((a, b) => getSeverity(b) - getSeverity(a)));
   const omitted = matches.length > shown.length ? `${shown.length} of ${formatExact(matches.length)} file systems: those with faults, then the busiest. ` : "";
   getElement("file-system-note").textContent = fileSystems.length
     ? `${omitted}Each cell is a partition, from inode 1 on, filled towards its size threshold. Click one, or press Enter and the arrow keys, for details.`

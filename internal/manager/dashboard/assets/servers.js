@@ -1,9 +1,9 @@
 // One bar for each server, and a table of those that most need attention.
 
-import { createElement, createTable, formatExact, formatLatency, getColor, getElement, prepareCanvas } from "./elements.js";
+import { createMark, createTable, formatExact, formatLatency, getColor, getElement, prepareCanvas, updateChildren } from "./elements.js";
 
 const MAX_ROW_COUNT = 8;
-const STATE_COLORS = { down: "unavailable", stalled: "unavailable", draining: "degraded", up: "read", drained: "fsync" };
+const STATE_COLORS = { down: "unavailable", stalled: "unavailable", slow: "degraded", starting: "degraded", draining: "degraded", up: "read", drained: "fsync" };
 
 function drawBars(canvas, servers, maxRate) {
   const { context, width, height } = prepareCanvas(canvas);
@@ -36,11 +36,11 @@ export function renderServers(servers, areManagersDown) {
     .filter((server) => `${server.name} ${server.zone}`.toLowerCase().includes(filter))
     .sort((a, b) => getRank(a) - getRank(b) || b.request_rate - a.request_rate);
   const rows = matches.slice(0, MAX_ROW_COUNT).map((server) => [
-    server.name, server.zone || "–", createElement("span", `key ${server.state}`, server.state),
+    server.name, server.zone || "–", createMark(server.state, server.state),
     formatExact(server.request_rate), formatLatency(server.fsync_p99),
     ...[server.leader_count, server.replica_count].map((count) => (areManagersDown ? "–" : formatExact(count))),
   ]);
-  getElement("servers").replaceChildren(createTable(["Server", "Zone", "State", "Requests/s", "fsync p99", "Leaders", "Replicas"], rows, 3));
+  updateChildren(getElement("servers"), createTable(["Server", "Zone", "State", "Requests/s", "fsync p99", "Leaders", "Replicas"], rows, 3));
   getElement("server-note").textContent =
-    matches.length > rows.length ? `${rows.length} of ${formatExact(matches.length)} servers: those that are down or stalled, then the busiest.` : "";
+    matches.length > rows.length ? `${rows.length} of ${formatExact(matches.length)} servers: those that are down, stalled or slow, then the busiest.` : "";
 }
