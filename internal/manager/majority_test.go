@@ -1,0 +1,148 @@
+package manager_test
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+)
+
+const (
+	// fencingTime exceeds the 6 s after which a lost server is fenced.
+	fencingTime = 8 * time.Second
+	// rejoinTime exceeds the wait of a rebooted server for its silent witnesses.
+	rejoinTime = 25 * time.Second
+)
+
+// rootGroup is the only partition of the file system "show".
+type rootGroup struct {
+	fileSystem *client.FileSystem
+	leader     *testcluster.Node
+	followers  []*testcluster.Node
+}
+
+func runRootGroup(t *testing.T, config testcluster.Config, test func(t *testing.T, c cluster, root rootGroup)) {
+	config.Manager.DisableBalancing = true
+	runCluster(t, config, func(t *testing.T, c cluster) {
+		c.waitForCurrentVersion()
+		root := rootGroup{fileSystem: c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})}
+		makeDirectories(t, root.fileSystem, "before", 3)
+		c.waitUntilSettled(time.Minute)
+		time.Sleep(2 * time.Second)
+		root.leader = c.GetNode(c.listPartitions("show")[0].LeaderName)
+		root.followers = slices.DeleteFunc(c.listHolders("show"), func(node *testcluster.Node) bool { return node == root.leader })
+		test(t, c, root)
+	})
+}
+
+func (r rootGroup) createFile(t *testing.T, path string) error {
+	_, err := r.fileSystem.Create(t.Context(), path, 0o644)
+	return err
+}
+
+func fillDisk(device *memorydisk.Disk) {
+	device.SetFault(func(operation memorydisk.Operation, _ string) error {
+		if operation == memorydisk.OperationWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+func rebootNodes(nodes ...*testcluster.Node) {
+	runConcurrently(nodes, (*testcluster.Node).LosePower)
+	runConcurrently(nodes, (*testcluster.Node).Start)
+	time.Sleep(rejoinTime)
+}
+
+// restartTwice ends the run between the restarts before it has reached the managers, as one with a wrong setting does.
+func (c cluster) restartTwice(node *testcluster.Node) {
+	require.NoError(c.t, node.Stop())
+	for _, managerNode := range c.Managers() {
+		c.Network.Cut(node.Name, managerNode.Name)
+	}
+	node.Start()
+	time.Sleep(20 * time.Millisecond)
+	require.NoError(c.t, node.Stop())
+	c.Network.HealAll()
+	node.Start()
+	time.Sleep(rejoinTime)
+}
+
+func TestKnownBugSecondRestartStopsAPartition(t *testing.T) {
+	runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
+		root.followers[0].Kill()
+		time.Sleep(fencingTime)
+		c.restartTwice(root.leader)
+		knownbug.ExpectFailure(t, "second-restart-stops-partition", root.createFile(t, "/file"))
+	})
+}
+
+func TestKnownBugFullDiskBlocksARebootedPeer(t *testing.T) {
+	runRootGroup(t, testcluster.Config{}, func(t *testing.T, _ cluster, root rootGroup) {
+		fillDisk(root.followers[0].Disk)
+		require.NoError(t, root.createFile(t, "/stalls-the-disk"))
+		time.Sleep(2 * fencingTime)
+		rebootNodes(root.followers[1])
+		knownbug.ExpectFailure(t, "full-disk-blocks-rebooted-peer", root.createFile(t, "/file"))
+	})
+}
+
+func TestKnownBugRebootAfterAZoneLossStopsTheRoot(t *testing.T) {
+	config := testcluster.Config{ServerCount: 6, PrepareNode: func(node *testcluster.Node) { node.Zone = fmt.Sprint(node.Name[len(node.Name)-1] % 3) }}
+	runRootGroup(t, config, func(t *testing.T, _ cluster, root rootGroup) {
+		voters := append(root.followers, root.leader)
+		require.Len(t, voters, 5)
+		votersByZone := map[string][]*testcluster.Node{}
+		for _, voter := range voters {
+			votersByZone[voter.Zone] = append(votersByZone[voter.Zone], voter)
+		}
+		lostZone := voters[slices.IndexFunc(voters, func(voter *testcluster.Node) bool { return len(votersByZone[voter.Zone]) == 2 })].Zone
+		runConcurrently(votersByZone[lostZone], (*testcluster.Node).LosePower)
+		time.Sleep(fencingTime)
+		rebootNodes(voters[slices.IndexFunc(voters, (*testcluster.Node).IsRunning)])
+		knownbug.ExpectFailure(t, "zone-loss-and-reboot-stop-root", root.createFile(t, "/file"))
+	})
+}
+
+func TestKnownBugCleanStopVoidsAPeerFence(t *testing.T) {
+	runRootGroup(t, testcluster.Config{}, func(t *testing.T, _ cluster, root rootGroup) {
+		root.followers[0].LosePower()
+		time.Sleep(fencingTime)
+		require.NoError(t, root.leader.Stop())
+		time.Sleep(fencingTime)
+		rebootNodes(root.followers[0])
+		knownbug.ExpectFailure(t, "clean-stop-voids-peer-fence", root.createFile(t, "/file"))
+	})
+}
+
+func TestKnownBugFenceTakesOverSixSecondsWithoutTheManagersLeader(t *testing.T) {
+	runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
+		runConcurrently([]*testcluster.Node{c.getManagerLeader(), root.followers[0]}, (*testcluster.Node).LosePower)
+		time.Sleep(6 * time.Second)
+		rebootNodes(root.leader, root.followers[1])
+		knownbug.ExpectFailure(t, "fence-misses-six-seconds", root.createFile(t, "/file"))
+	})
+}
+
+func TestKnownBugLostServerIsAwaitedAfterARebuild(t *testing.T) {
+	runRootGroup(t, testcluster.Config{ManagerCount: 1}, func(t *testing.T, c cluster, root rootGroup) {
+		c.loseManagers()
+		root.leader.LosePower()
+		for _, survivor := range root.followers {
+			survivor.SkipManagerWitnesses = true
+		}
+		rebootNodes(root.followers...)
+		require.NoError(t, c.rebuildManager(root.followers[0], root.leader.Name))
+		time.Sleep(rejoinTime)
+		knownbug.ExpectFailure(t, "lost-server-still-awaited", root.createFile(t, "/file"))
+	})
+}
