@@ -27,3 +27,10 @@ func (f *FileSystem) CountUnfencedAfterFence(ctx context.Context, parent uint64)
 	o.fenceMutations(parent)
 	return len(o.getRetention(RootInode).unfenced)
 }
+
+// ForgetRemovals has the effect of removals in many other directories.
+func ForgetRemovals(f *FileSystem) {
+	for index := range uint64(2 * recentGenerationSize) {
+		f.state.removals.join(&pb.Mutation{Inode: 1<<62 + index}, 0, 0, 0)
+	}
+}

@@ -41,7 +41,7 @@ type fileSystemState struct {
 	hints            hintTable
 	lookups          lookupTable
 	removals         removalTable
-	// creations is nil before the first WithThreadID.
+	// creations is nil before the first WithProcessID.
 	creations atomic.Pointer[creationTable]
 	// walkTurn is held by the one call that walks without hints because its edges could not be verified.
 	walkTurn chan struct{}

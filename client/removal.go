@@ -17,132 +17,183 @@ import (
 const (
 	// removalIdleTime is the least time between a client's last removal in a directory and a listing that starts another removal.
 	removalIdleTime = 500 * time.Millisecond
-	// removalGenerationSize bounds each of the two maps of a removalTable.
-	removalGenerationSize = 8192
-	creationSlotCount     = 4096
+	// recentGenerationSize bounds each of the two maps of a recentMap.
+	recentGenerationSize = 8192
+	creationSlotCount    = 4096
+	// unknownRemovalID is the inner removal of a directory whose removal has no known start. Every other id is odd.
+	unknownRemovalID = 2
 )
+
+// recentMap keeps at least the recentGenerationSize latest values, by the number of a directory.
+type recentMap[Value any] struct{ current, previous map[uint64]Value }
+
+func (m *recentMap[Value]) get(directory uint64) (value Value, found bool) {
+	if value, found = m.current[directory]; !found {
+		value, found = m.previous[directory]
+	}
+	return value, found
+}
+
+func (m *recentMap[Value]) put(directory uint64, value Value) {
+	if m.current == nil || len(m.current) >= recentGenerationSize {
+		m.current, m.previous = map[uint64]Value{}, m.current
+	}
+	m.current[directory] = value
+}
+
+func (m *recentMap[Value]) remove(directory uint64) {
+	delete(m.current, directory)
+	delete(m.previous, directory)
+}
 
 // removal is the series of unlinks and rmdirs that a client is making in one directory.
 type removal struct {
 	id, nameCount uint32
+	// processID is that of its latest mutation.
+	processID uint32
+	// followsListing is set if it is known to be the first since a listing.
+	followsListing bool
+	// isListed is set by a listing after removalIdleTime, at listedAt, and isListedByRemover by one of processID.
+	isListed, isListedByRemover bool
+	listedAt                    time.Duration
 	// startedAt includes the removals in its subdirectories.
 	startedAt, lastActiveAt time.Duration
-	// isEnded is set by a listing after removalIdleTime, at listedAt.
-	isEnded  bool
-	listedAt time.Duration
 }
 
-// removalTable has the latest removal of each directory in which the client has recently removed a name.
+// isEndedFor reports whether a mutation of processID would start another removal. A remover goes on whoever else lists its directory.
+func (r *removal) isEndedFor(processID uint32) bool {
+	return r.isListedByRemover || r.isListed && processID != r.processID
+}
+
+// removalTable has the latest removal of each directory in which the client has recently removed a name. What it forgets makes a
+// restore take more names, never fewer.
 type removalTable struct {
-	// isUsed lets a client that only reads skip the mutex.
-	isUsed            atomic.Bool
-	mutex             sync.Mutex
-	current, previous map[uint64]removal
+	// isUsed spares an rmdir its lookup if the table is empty.
+	isUsed   atomic.Bool
+	mutex    sync.Mutex
+	removals recentMap[removal]
+	// listed has the directories without a removal.
+	listed recentMap[struct{}]
 }
 
-func (t *removalTable) get(directory uint64) removal {
-	if found, exists := t.current[directory]; exists {
-		return found
-	}
-	return t.previous[directory]
-}
-
-func (t *removalTable) put(directory uint64, value removal) {
-	if t.current == nil || len(t.current) >= removalGenerationSize {
-		t.current, t.previous = map[uint64]removal{}, t.current
-		t.isUsed.Store(true)
-	}
-	t.current[directory] = value
-}
-
-func (t *removalTable) recordListing(directory uint64, now time.Duration) {
+func (t *removalTable) recordListing(directory uint64, processID uint32, now time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if found := t.get(directory); found.id != 0 && !found.isEnded && now-found.lastActiveAt >= removalIdleTime {
-		found.isEnded, found.listedAt = true, now
-		t.put(directory, found)
+	if latest, found := t.removals.get(directory); !found {
+		t.isUsed.Store(true)
+		t.listed.put(directory, struct{}{})
+	} else if now-latest.lastActiveAt >= removalIdleTime {
+		if !latest.isListed {
+			latest.isListed, latest.listedAt = true, now
+		}
+		latest.isListedByRemover = latest.isListedByRemover || processID == latest.processID
+		t.removals.put(directory, latest)
 	}
 }
 
 // join adds mutation to the removal of its directory. subdirectory is the inode that an rmdir removes, or zero.
-func (t *removalTable) join(mutation *pb.Mutation, subdirectory uint64, now time.Duration) {
+func (t *removalTable) join(mutation *pb.Mutation, subdirectory uint64, processID uint32, now time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	outer, startedAt := t.get(mutation.Inode), now
-	if inner := t.get(subdirectory); inner.id != 0 && !inner.isEnded {
-		mutation.InnerRemovalId, mutation.InnerRemovalCount, startedAt = inner.id, inner.nameCount, inner.startedAt
+	startedAt := now
+	if mutation.Kind == pb.MutationKind_MUTATION_KIND_RMDIR {
+		inner, found := t.removals.get(subdirectory)
+		if _, isListed := t.listed.get(subdirectory); !found && !isListed {
+			mutation.InnerRemovalId = unknownRemovalID
+		} else if found && !inner.isEndedFor(processID) {
+			if mutation.InnerRemovalId, mutation.InnerRemovalCount, startedAt = inner.id, inner.nameCount, inner.startedAt; !inner.followsListing {
+				mutation.InnerRemovalId, mutation.InnerRemovalCount = unknownRemovalID, 0
+			}
+		}
 	}
 	// A listing while the subdirectory was being emptied is that of another program.
-	if outer.id == 0 || outer.isEnded && outer.listedAt <= startedAt {
-		outer = removal{id: rand.Uint32() | 1, startedAt: startedAt}
+	outer, found := t.removals.get(mutation.Inode)
+	if !found || outer.isEndedFor(processID) && outer.listedAt <= startedAt {
+		_, isListed := t.listed.get(mutation.Inode)
+		outer = removal{id: rand.Uint32() | 1, startedAt: startedAt, followsListing: found || isListed}
+		t.listed.remove(mutation.Inode)
 	}
-	outer.lastActiveAt, outer.isEnded, mutation.RemovalId = now, false, outer.id
-	t.put(mutation.Inode, outer)
+	outer.processID, outer.lastActiveAt, outer.isListed, outer.isListedByRemover, mutation.RemovalId = processID, now, false, false, outer.id
+	t.removals.put(mutation.Inode, outer)
+	t.isUsed.Store(true)
 }
 
 // recordSuccess follows a mutation that has joined a removal.
 func (t *removalTable) recordSuccess(directory uint64, id uint32, subdirectory uint64, now time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if found := t.get(directory); found.id == id {
-		found.nameCount, found.lastActiveAt, found.isEnded = found.nameCount+1, now, false
-		t.put(directory, found)
+	if latest, _ := t.removals.get(directory); latest.id == id {
+		latest.nameCount, latest.lastActiveAt, latest.isListed, latest.isListedByRemover = latest.nameCount+1, now, false, false
+		t.removals.put(directory, latest)
 	}
-	delete(t.current, subdirectory)
-	delete(t.previous, subdirectory)
+	if subdirectory != 0 {
+		t.removals.remove(subdirectory)
+		t.listed.remove(subdirectory)
+	}
 }
 
-// creationTable finds the files that a thread removes after it has created them, with no listing of their directory in between.
+// creationTable finds the files that a process removes after it has created them, with no listing of their directory in between.
 // It forgets a creation when a later one takes its slot.
 type creationTable struct {
 	listingCounts, keys [creationSlotCount]atomic.Uint64
 }
 
-func (t *creationTable) getKey(threadID uint32, mutation *pb.Mutation) (slot *atomic.Uint64, key uint64) {
-	const multiplier = 0x9e3779b97f4a7c15
-	key = (inode.HashName(mutation.Name)*multiplier+mutation.Inode)*multiplier + uint64(threadID)
-	return &t.keys[key*multiplier>>32%creationSlotCount], key*multiplier + t.listingCounts[mutation.Inode%creationSlotCount].Load()
+const hashMultiplier = 0x9e3779b97f4a7c15
+
+func hashDirectory(directory uint64, processID uint32) uint64 {
+	return (directory*hashMultiplier + uint64(processID)) * hashMultiplier
 }
 
-// WithThreadID returns a handle for the calls of one thread of a program, as a mount needs. A file that the thread creates and
-// then removes, without a listing of its directory in between, is temporary: [FileSystem.RestoreTrash] of a directory omits it.
-func (f *FileSystem) WithThreadID(threadID uint32) *FileSystem {
+func (t *creationTable) getListingCount(directory uint64, processID uint32) *atomic.Uint64 {
+	return &t.listingCounts[hashDirectory(directory, processID)>>32%creationSlotCount]
+}
+
+func (t *creationTable) getKey(processID uint32, mutation *pb.Mutation) (slot *atomic.Uint64, key uint64) {
+	key = (inode.HashName(mutation.Name) ^ hashDirectory(mutation.Inode, processID)) * hashMultiplier
+	return &t.keys[key>>32%creationSlotCount], key + t.getListingCount(mutation.Inode, processID).Load()
+}
+
+// WithProcessID returns a handle for the calls of one of several processes, as a mount needs. Zero stands for an unknown one. A file
+// that the process creates and then removes, without listing its directory in between, is temporary: [FileSystem.RestoreTrash] of a
+// directory omits it.
+func (f *FileSystem) WithProcessID(processID uint32) *FileSystem {
 	if f.state.creations.Load() == nil {
 		f.state.creations.CompareAndSwap(nil, new(creationTable))
 	}
 	other := f.WithCredentials(f.Credentials())
-	other.options.threadID, other.options.hasThreadID = threadID, true
+	other.options.processID = processID
 	return other
 }
 
 func (o *operation) recordCreation(mutation *pb.Mutation) {
-	if o.options.hasThreadID {
-		slot, key := o.creations.Load().getKey(o.options.threadID, mutation)
+	if o.options.processID != 0 {
+		slot, key := o.creations.Load().getKey(o.options.processID, mutation)
 		slot.Store(key)
 	}
 }
 
 func (o *operation) recordListing(directory uint64) {
-	if creations := o.creations.Load(); creations != nil {
-		creations.listingCounts[directory%creationSlotCount].Add(1)
+	if o.snapshot.id != 0 {
+		return
 	}
-	if o.removals.isUsed.Load() {
-		o.removals.recordListing(directory, o.client.clock.Now())
+	if o.options.processID != 0 {
+		o.creations.Load().getListingCount(directory, o.options.processID).Add(1)
 	}
+	o.removals.recordListing(directory, o.options.processID, o.client.clock.Now())
 }
 
 // describeRemoval sets the fields of an unlink or rmdir that its trash entry gets.
 func (o *operation) describeRemoval(mutation *pb.Mutation, subdirectory uint64) {
-	if o.client.getClusterVersion() < schema.Version4 {
+	if o.client.getClusterVersion() < schema.Version4 || o.snapshot.id != 0 {
 		return
 	}
-	if o.options.hasThreadID && mutation.Kind == pb.MutationKind_MUTATION_KIND_UNLINK {
-		slot, key := o.creations.Load().getKey(o.options.threadID, mutation)
+	if o.options.processID != 0 && mutation.Kind == pb.MutationKind_MUTATION_KIND_UNLINK {
+		slot, key := o.creations.Load().getKey(o.options.processID, mutation)
 		if mutation.IsTemporary = slot.Load() == key; mutation.IsTemporary {
 			return
 		}
 	}
-	o.removals.join(mutation, subdirectory, o.client.clock.Now())
+	o.removals.join(mutation, subdirectory, o.options.processID, o.client.clock.Now())
 }
 
 // finishRemoval returns err, which is the result of a mutation in directory with removalID.

@@ -12,8 +12,7 @@ type requestOptions struct {
 	generations                       [2]inodeGeneration
 	includesContents, includesRemoved bool
 	umask                             uint32
-	threadID                          uint32
-	hasThreadID                       bool
+	processID                         uint32
 }
 
 type inodeGeneration struct{ number, generation uint64 }

@@ -305,7 +305,7 @@ func (r *restorer) selectEntries(listing TrashListing, directory *restoredDirect
 // findRemoval returns the index in entries at which the removal of their directory began, and how many of its names they lack.
 // origin is the entry of that directory. If it does not describe its removal, the index is zero.
 func findRemoval(entries []TrashEntry, origin *TrashEntry) (firstIndex, missingCount int) {
-	if origin.removalID == 0 {
+	if origin.removalID == 0 || origin.innerRemovalID == unknownRemovalID {
 		return 0, 0
 	}
 	firstIndex, missingCount = len(entries), int(origin.innerRemovalCount)

@@ -75,6 +75,7 @@ func TestSlowRemovalBesideListingsIsOneRemoval(t *testing.T) {
 		expected := f.describeTree(u, "shot")
 		require.NoError(t, u.Unlink(f.ctx, "shot/a"))
 		time.Sleep(time.Minute)
+		require.NoError(t, getError(u.WithProcessID(7).ReadDir(f.ctx, "shot")))
 		require.NoError(t, u.Unlink(f.ctx, "shot/b"))
 		for index := range 10 {
 			require.NoError(t, u.Unlink(f.ctx, fmt.Sprint("shot/sub/", index)))
@@ -88,13 +89,34 @@ func TestSlowRemovalBesideListingsIsOneRemoval(t *testing.T) {
 	})
 }
 
+// No listing shows where these removals begin: each name has its own client, or the client has forgotten the directory.
+func TestRemovalWithoutAKnownStartReturnsWhole(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.createAll(u.FileSystem, "shot/", "shot/a", "shot/b", "wide/", "wide/a", "wide/b")
+		expected := f.describeTree(u, ".")
+		require.NoError(t, f.open(client.Config{}).Unlink(f.ctx, "shot/a"))
+		require.NoError(t, f.open(client.Config{}).Unlink(f.ctx, "shot/b"))
+		require.NoError(t, f.open(client.Config{}).Rmdir(f.ctx, "shot"))
+		require.NoError(t, u.Unlink(f.ctx, "wide/a"))
+		client.ForgetRemovals(u.FileSystem)
+		require.NoError(t, u.Unlink(f.ctx, "wide/b"))
+		require.NoError(t, u.Rmdir(f.ctx, "wide"))
+		require.Zero(t, f.restoreAndCount(u.FileSystem, "/", client.RestoreOptions{}))
+		require.Len(t, f.describeTree(u, "."), len(expected))
+	})
+}
+
 func TestRestoreOfADirectoryOmitsTemporaryFiles(t *testing.T) {
 	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})
-		first, second := u.WithThreadID(1), u.WithThreadID(2)
+		first, second, unknown := u.WithProcessID(1), u.WithProcessID(2), u.WithProcessID(0)
 		f.createAll(first, "shot/", "shot/listed")
-		require.NoError(t, getError(second.ReadDir(f.ctx, "shot")))
+		require.NoError(t, getError(first.ReadDir(f.ctx, "shot")))
 		f.createAll(first, "shot/journal", "shot/other")
+		require.NoError(t, getError(second.ReadDir(f.ctx, "shot")))
+		f.createAll(unknown, "shot/frame")
+		require.NoError(t, unknown.Unlink(f.ctx, "shot/frame"))
 		require.NoError(t, first.Unlink(f.ctx, "shot/listed"))
 		require.NoError(t, first.Unlink(f.ctx, "shot/journal"))
 		require.NoError(t, second.Unlink(f.ctx, "shot/other"))
@@ -109,6 +131,7 @@ func TestRestoreFailsIfNamesOfTheRemovalHaveLeftTheTrash(t *testing.T) {
 	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})
 		f.createAll(u.FileSystem, "shot/", "shot/purged", "shot/kept")
+		require.NoError(t, getError(u.ReadDir(f.ctx, "shot")))
 		require.NoError(t, u.Unlink(f.ctx, "shot/purged"))
 		require.NoError(t, u.PurgeTrash(f.ctx))
 		require.NoError(t, u.Unlink(f.ctx, "shot/kept"))

@@ -14,7 +14,7 @@ The servers cannot tell these apart. "Create the journal, unlink it, unlink the 
 |---|---|
 | A gap between the removal times | Rejected. It compares the clocks of several servers, and a failover or a large subdirectory leaves gaps inside one `rm -r`. |
 | The remover's client id, and no later create in the directory | Rejected. The journal's unlink is the last step of a commit, by the same client. |
-| The remover's process | Rejected. One Python process commits and then calls `rmtree`. Go and Java change threads during a removal, and a hidden caller has no id. |
+| The remover's process alone | Rejected. One Python process commits and then calls `rmtree`. A hidden caller has no id. |
 | A flag on the first unlink of a removal | Rejected. With unlinks in flight together, the flagged one may apply late, or fail. |
 | A listing: every recursive removal lists a directory before it empties it | Chosen. |
 
@@ -27,16 +27,26 @@ without a listing stays one. So does one whose idle directory is listed by `du` 
 A restore starts at the first entry with the directory's inner id. The count shows whether the memory limit has purged some of them.
 
 The idle time does not help a commit that directly precedes the removal, or `--since` on a directory that exists. So a mount also marks a file as temporary
-if one thread creates and removes it with no listing in between. A listing by any thread clears that, since a remover may change threads.
+if one process creates and removes it without listing its directory in between. `--all` gives the former behaviour.
 
-Both rules err toward leaving a name in the trash, where the command counts it. `--all` gives the former behaviour.
+## What the first version got wrong
+
+An independent tester found four ways to a partial tree and one to a rolled-back transaction.
+
+| First version | Result | Now |
+|---|---|---|
+| Any listing ended an idle removal | `ls` beside an `rm -rf` that waited for a paused server cut off up to 253 of 360 names. | A process goes on with its removal unless it has listed the directory itself. |
+| A directory without a record counted as empty | Half of 17,000 files stayed in the trash after the table had evicted their records, and all after `xargs rangefs rm`. | A start needs a listing. Without one, the restore takes every name. |
+| Threads, and a listing by any thread cleared the mark of a temporary file | `ls` during a transaction brought the journal back. | Processes, and only the creator's listing. |
+| All hidden callers were one thread | Their ordinary files counted as temporary. | They have no temporary files. |
 
 ## Cost
 
 5 bytes in each trash entry, and 11 more for a directory. An rmdir takes one more lookup, because the client needs the directory's inode number.
-Each response states the cluster version in 3 bytes, since a server of version 3 refuses a mutation with an unknown field.
+Each response states the cluster version in 3 bytes, since a server of version 3 refuses a mutation with an unknown field. A mount reads the status of each new thread of root too, for its process id.
 
 ## Limits
 
-A removal that pauses for half a second, such as `rm -ri`, while another program on the same mount lists its directory, counts as two. Two clients that
-empty one directory together count from the start of the one that removes it.
+- An interrupted `rm -r` and its repetition are two removals. Nothing tells the first from `ls; rm FILE`.
+- Callers that the mount cannot see count as one process. A listing by one of them ends the stalled removal of another, and their journals are not marked.
+- Two clients that empty one directory together count from the start of the one that removes it.

@@ -145,7 +145,8 @@ Nothing is replaced. If the path's name or a directory's name is in use, the res
 			return err
 		}
 		if document.OmittedCount > 0 {
-			s.printNotice("%d names stay in the trash, since they were temporary, or were removed before their directory. Restore one by its path, or add --all.", document.OmittedCount)
+			s.printNotice("%d files and whole directories stay in the trash, since they were temporary, or were removed before the removal of their "+
+				"directory began. Restore one by its path, select by time with --since, or add --all.", document.OmittedCount)
 		}
 		verb := "Restored"
 		if restore.DryRun {

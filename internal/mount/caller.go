@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"strconv"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -44,15 +45,16 @@ func (c *callerCache) getCaller(root *client.FileSystem, identity fuse.Caller) *
 	}
 	result := &caller{identity: identity}
 	credentials := client.Credentials{UID: identity.Uid, GID: identity.Gid}
+	status, err := readThreadStatus(identity.Pid)
+	processID, _ := strconv.ParseUint(status.getField("Tgid"), 10, 32) // It is zero for a thread that /proc does not show.
 	// No rule depends on the groups of root.
 	if !isRoot {
-		status, err := readThreadStatus(identity.Pid)
 		credentials.Groups, result.hasUnknownGroups = status.getGroups(), err != nil
 		if mayChangeGroups := status.getMask("CapPrm")&(1<<unix.CAP_SETGID) != 0; !mayChangeGroups {
 			result.expiresAt = time.Now().Add(groupsLifetime)
 		}
 	}
-	result.FileSystem = root.WithCredentials(credentials).WithThreadID(identity.Pid)
+	result.FileSystem = root.WithCredentials(credentials).WithProcessID(uint32(processID))
 	slot.Store(result)
 	return result
 }

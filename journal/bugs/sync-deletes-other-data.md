@@ -23,3 +23,8 @@ One `statx` for each local entry whose attributes are read.
 ## Test
 
 `TestSyncKeepsItsDataDirectory`, `TestSyncWithOneFileSystemKeepsAMountedVolume`, `TestReplacedSourceIsNotTakenForAnEmptyOne`.
+
+## After the first fix
+
+A second tester found that it missed the data directory of a mount below `SRC`. It also refused a user who may not search the data directory, and a `DST` in a directory
+that is only writable. `TestSyncNeedsNoAccessToTheDataDirectoryOrToTheParent` covers the last two.

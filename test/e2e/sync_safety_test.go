@@ -41,7 +41,31 @@ func TestSyncKeepsItsDataDirectory(t *testing.T) {
 			c.RequireFailure(1, "data directory", "sync", "--delete", root, destination)
 		}
 	}
+	shows := t.TempDir()
+	require.NoError(t, os.Mkdir(shows+"/a show", 0o755))
+	c.StartMountOn(shows+"/a show", "show", "--data-dir", dataDirectory)
+	c.RequireFailure(1, "data directory", "sync", "--delete", shows, storage)
 	requireExportEquals(t, c.CLI, describeContents(t, source), "show:/")
+}
+
+func TestSyncNeedsNoAccessToTheDataDirectoryOrToTheParent(t *testing.T) {
+	t.Parallel()
+	harness.SkipWithoutNamespace(t, "--user")
+	c, storage, dropBox := harness.StartCluster(t, localcluster.Config{}), t.TempDir(), t.TempDir()
+	require.NoError(t, os.Mkdir(storage+"/rangefs", 0o755))
+	c.RequireSuccess("fs", "create", "show")
+	c.RequireSuccess("mkdir", "show:/shot")
+	m := c.StartMount("show", "--data-dir", storage+"/rangefs")
+	require.NoError(t, errors.Join(os.WriteFile(m.Path("file"), nil, 0o644), os.Chmod(storage, 0), os.Chmod(dropBox, 0o300)))
+	defer func() { assert.NoError(t, errors.Join(os.Chmod(storage, 0o700), os.Chmod(dropBox, 0o700))) }()
+	for _, name := range []string{"shot", "file"} {
+		command := c.NewCommand("sync", m.Path(name), filepath.Join(dropBox, name))
+		command.SysProcAttr.Cloneflags = syscall.CLONE_NEWUSER
+		command.SysProcAttr.UidMappings = []syscall.SysProcIDMap{{ContainerID: 1000, HostID: os.Geteuid(), Size: 1}}
+		command.SysProcAttr.GidMappings = []syscall.SysProcIDMap{{ContainerID: 1000, HostID: os.Getegid(), Size: 1}}
+		result := c.RunCommand(command)
+		require.Zero(t, result.ExitCode, result.Stderr)
+	}
 }
 
 func TestSyncWithOneFileSystemKeepsAMountedVolume(t *testing.T) {

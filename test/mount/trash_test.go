@@ -3,7 +3,6 @@ package mount
 import (
 	"os"
 	"path/filepath"
-	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,7 +55,7 @@ func TestRestoredNamesWorkWhileTheRemovedOnesAreOpen(t *testing.T) {
 	require.EqualValues(t, 1, getStatus(t, m.Path("shot/scene")).Nlink)
 }
 
-// One thread creates and removes each journal, as in SQLite.
+// One process creates and removes each journal, as in SQLite.
 func TestRestoreGivesARepositoryAsItWasBeforeItsRemoval(t *testing.T) {
 	f := startTinyFixture(t)
 	m := f.mount()
@@ -64,8 +63,6 @@ func TestRestoreGivesARepositoryAsItWasBeforeItsRemoval(t *testing.T) {
 		git config user.name test; git config user.email test@example.com
 		for version in 1 2; do echo $version >scene.tmp; mv scene.tmp scene; git add scene; git commit --quiet -m $version; done
 		git branch draft; git branch --quiet -D draft; sleep 1`, m.Directory)
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
 	const describe = `cd "$1"; find shot -printf '%p %i\n' | sort`
 	expected := runScript(t, describe, m.Directory)
 	for _, path := range []string{"journal", "shot/journal"} {

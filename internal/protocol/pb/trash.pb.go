@@ -43,7 +43,8 @@ type TrashEntry struct {
 	// The next four need cluster version 4. Unless it is zero, the id is shared by the names that one removal, such as an rm -r, has
 	// taken from the directory.
 	RemovalId uint32 `protobuf:"fixed32,10,opt,name=removal_id,json=removalId,proto3" json:"removal_id,omitempty"`
-	// For a directory with a removal_id: the removal that has emptied it, and a lower bound of its names. Zero if it was empty before.
+	// For a directory with a removal_id: the removal that has emptied it, and a lower bound of its names. Zero if it was empty before,
+	// and 2 if the start of its removal is not known.
 	InnerRemovalId    uint32 `protobuf:"fixed32,11,opt,name=inner_removal_id,json=innerRemovalId,proto3" json:"inner_removal_id,omitempty"`
 	InnerRemovalCount uint32 `protobuf:"varint,12,opt,name=inner_removal_count,json=innerRemovalCount,proto3" json:"inner_removal_count,omitempty"`
 	// The program that had created this file has removed it, as a journal or a lock file.

@@ -79,12 +79,21 @@ func checkOverlap(config *Config) (guards []guard, err error) {
 	default:
 		guards = append(guards, guard{source.lineage[0], errOverlap})
 	}
-	for _, path := range []string{source.lineage[0].storeDirectory, destination.lineage[0].storeDirectory} {
+	paths := []string{source.lineage[0].storeDirectory, destination.lineage[0].storeDirectory}
+	for _, location := range []*Location{source, destination} {
+		if config.Deletes && !config.OneFileSystem && location.local != nil && location.root.isDirectory() {
+			inner, err := listInnerStores(location.root)
+			if paths = append(paths, inner...); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, path := range paths {
 		if path == "" {
 			continue
 		}
 		store, err := OpenLocal(path)
-		if errors.Is(err, syscall.ENOENT) { // A mount in another namespace has that path.
+		if errors.Is(err, syscall.ENOENT) || errors.Is(err, syscall.EACCES) { // The path is of another namespace, or the caller cannot change it.
 			continue
 		} else if err != nil {
 			return nil, err

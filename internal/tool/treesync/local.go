@@ -138,7 +138,7 @@ func (d *localDirectory) openDirectory(_ context.Context, e *entry) (directory, 
 		err = errChanged
 	}
 	if err == nil {
-		err = d.tree.recordDevice(opened, e.Dev)
+		err = d.tree.recordDevice(opened, ".", e.Dev)
 	}
 	if err != nil {
 		opened.close()
@@ -164,7 +164,15 @@ func (d *localDirectory) openFile(_ context.Context, e *entry) (readableFile, er
 
 func (d *localDirectory) createFile(_ context.Context, e *entry) (writableFile, error) {
 	file, err := d.openName(e.name, unix.O_WRONLY|unix.O_CREAT|unix.O_EXCL, e.Mode&^unix.S_IFMT)
-	return wrapLocalFile(e, file, err)
+	created, err := wrapLocalFile(e, file, err)
+	if err != nil {
+		return nil, err
+	}
+	if err := d.tree.recordDevice(d, e.name, e.Dev); err != nil {
+		created.Release()
+		return nil, err
+	}
+	return created, nil
 }
 
 // hasContents reads one byte of a file in a mount, which gives EIO without them.

@@ -24,12 +24,12 @@ type localTree struct {
 	isDestination bool
 }
 
-// recordDevice keeps a descriptor for syncDevices.
-func (t *localTree) recordDevice(d *localDirectory, device uint64) error {
+// recordDevice opens a name in d for syncDevices, unless its device has a descriptor.
+func (t *localTree) recordDevice(d *localDirectory, name string, device uint64) error {
 	if _, found := t.devices.Load(device); found || !t.isDestination {
 		return nil
 	}
-	file, err := d.openName(".", unix.O_DIRECTORY, 0)
+	file, err := d.openName(name, unix.O_NONBLOCK, 0)
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,10 @@ func (t *localTree) beginChanges(parent *localDirectory, root *entry) error {
 	if err := unix.Fstat(parent.descriptor, &status); err != nil {
 		return err
 	}
-	return t.recordDevice(parent, status.Dev)
+	if err := t.recordDevice(parent, ".", status.Dev); !errors.Is(err, unix.EACCES) {
+		return err
+	}
+	return nil // The directory is only writable. The new file or directory gives the descriptor.
 }
 
 // syncDevices makes the names and the attributes durable, also those that an interrupted run has left.
@@ -83,17 +86,52 @@ func (d *localDirectory) getVolume(e *entry) (volume, error) {
 	return found, nil
 }
 
+// rangefsMount is a line of /proc/self/mountinfo.
+type rangefsMount struct {
+	device uint64
+	// name is FS or FS@SNAPSHOT.
+	name, mountPoint string
+}
+
+var mountPointDecoder = strings.NewReplacer(`\040`, " ", `\011`, "\t", `\012`, "\n", `\134`, `\`)
+
+func listMounts() (mounts []rangefsMount) {
+	text, _ := os.ReadFile("/proc/self/mountinfo")
+	for line := range strings.Lines(string(text)) {
+		if _, source, isRangefs := strings.Cut(line, " - fuse.rangefs "); isRangefs {
+			var major, minor uint32
+			fields := strings.Split(line, " ")
+			_, _ = fmt.Sscanf(fields[2], "%d:%d", &major, &minor)
+			name, _, _ := strings.Cut(strings.Fields(source)[0], ":")
+			mounts = append(mounts, rangefsMount{unix.Mkdev(major, minor), name, mountPointDecoder.Replace(fields[4])})
+		}
+	}
+	return mounts
+}
+
 // findMountSource returns FS or FS@SNAPSHOT for the device of a rangefs mount, and otherwise "".
 func findMountSource(device uint64) string {
-	mounts, _ := os.ReadFile("/proc/self/mountinfo")
-	for line := range strings.Lines(string(mounts)) {
-		_, source, isRangefs := strings.Cut(line, " - fuse.rangefs ")
-		if isRangefs && strings.Fields(line)[2] == fmt.Sprintf("%d:%d", unix.Major(device), unix.Minor(device)) {
-			name, _, _ := strings.Cut(strings.Fields(source)[0], ":")
-			return name
+	for _, mount := range listMounts() {
+		if mount.device == device {
+			return mount.name
 		}
 	}
 	return ""
+}
+
+// listInnerStores returns volume.storeDirectory for each rangefs mount below the local directory root.
+func listInnerStores(root *entry) (paths []string, err error) {
+	prefix := strings.TrimSuffix(filepath.Clean(root.getPath()), "/") + "/"
+	for _, mount := range listMounts() {
+		if strings.HasPrefix(mount.mountPoint, prefix) {
+			found, err := root.parent.getVolume(&entry{Stat_t: unix.Stat_t{Dev: mount.device}, name: mount.mountPoint})
+			if err != nil {
+				return nil, fmt.Errorf("mount point %q: %w", mount.mountPoint, err)
+			}
+			paths = append(paths, found.storeDirectory)
+		}
+	}
+	return paths, nil
 }
 
 // listLineage returns Location.lineage for root, a name in d. The path of d is absolute and has no symbolic link.
