@@ -255,7 +255,7 @@ func (f *File) execute(ctx context.Context, b *batch) (client.FileInfo, error) {
 	}
 	if err != nil {
 		s.mutex.Unlock()
-		s.fileSystem.releaseSpace(b.reservedBytes)
+		s.releaseSpace(b.reservedBytes)
 		return client.FileInfo{}, err
 	}
 	b.isSynchronous, b.isLocked, b.metadata = true, s.lockCount > 0, f.metadata

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"slices"
@@ -38,7 +37,7 @@ type Config struct {
 	// IsReadOnly makes each change fail with EROFS.
 	IsReadOnly bool
 	// MaxBufferedBytes bounds the uncommitted writes of all files. A write waits for space. The default is
-	// DefaultMaxBufferedBytes, and the minimum 16 MiB.
+	// DefaultMaxBufferedBytes, and the minimum 16 MiB. Partitions that hold little of it share another quarter.
 	MaxBufferedBytes int64
 	// CommitDelay is the time after which a write is committed without a call. The default is DefaultCommitDelay.
 	CommitDelay time.Duration
@@ -50,7 +49,7 @@ type Config struct {
 type FileSystem struct {
 	metadata    *client.FileSystem
 	config      Config
-	bufferSpace *semaphore.Weighted
+	bufferSpace bufferSpace
 	uploadSlots *semaphore.Weighted
 	chunkSlots  *semaphore.Weighted
 	// compactionSpace bounds the memory of compactions.
@@ -79,7 +78,8 @@ func New(metadata *client.FileSystem, config Config) *FileSystem {
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	s := &FileSystem{
 		metadata: metadata, config: config, inodes: map[uint64]*inodeState{},
-		bufferSpace: semaphore.NewWeighted(config.MaxBufferedBytes), uploadSlots: semaphore.NewWeighted(maxParallelUploads),
+		bufferSpace:     bufferSpace{limit: config.MaxBufferedBytes, bytesByPartition: map[uint64]int64{}},
+		uploadSlots:     semaphore.NewWeighted(maxParallelUploads),
 		compactionSpace: semaphore.NewWeighted(object.MaxLength), chunkSlots: semaphore.NewWeighted(maxChunks),
 	}
 	s.lifetime, s.endLifetime = context.WithCancel(context.Background())
@@ -198,40 +198,12 @@ func (s *FileSystem) addReferences(state *inodeState, count int) {
 	}
 }
 
-// reserveSpace waits until the buffers may grow by count bytes.
-func (s *FileSystem) reserveSpace(ctx context.Context, count int64) error {
-	if s.lifetime.Err() != nil {
-		return fs.ErrClosed
-	}
-	for hasSpace := s.bufferSpace.TryAcquire(count); !hasSpace; {
-		if !s.freeSpace(false) {
-			if s.bufferSpace.TryAcquire(count) { // It has returned meanwhile.
-				break
-			}
-			s.freeSpace(true)
-		}
-		// A write that had its space before may start an append after that call, and no timer commits an unfinished append.
-		bounded, cancel := context.WithTimeout(ctx, s.config.CommitDelay)
-		hasSpace = s.bufferSpace.Acquire(bounded, count) == nil
-		if cancel(); !hasSpace && ctx.Err() != nil {
-			return ctx.Err()
-		}
-	}
-	s.counters.bufferedBytes.Add(count)
-	return nil
-}
-
 // freeSpace is that of inodeState for all inodes.
 func (s *FileSystem) freeSpace(isLastResort bool) (isReturning bool) {
 	for _, state := range s.listInodes() {
 		isReturning = state.freeSpace(isLastResort) || isReturning
 	}
 	return isReturning
-}
-
-func (s *FileSystem) releaseSpace(count int64) {
-	s.counters.bufferedBytes.Add(-count)
-	s.bufferSpace.Release(count)
 }
 
 // waitForSignal waits until signal is closed. It returns at once if that is nil.

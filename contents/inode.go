@@ -24,6 +24,8 @@ const (
 type inodeState struct {
 	fileSystem         *FileSystem
 	number, generation uint64
+	// partitionID is the key of the inode in bufferSpace.
+	partitionID uint64
 	// metadata sends the generation.
 	metadata *client.FileSystem
 	// referenceCount, which fileSystem.mutex guards, counts the handles, the batches of queue, the committer and the compactor.
@@ -71,6 +73,7 @@ type inodeState struct {
 func newInodeState(fileSystem *FileSystem, number, generation uint64) *inodeState {
 	return &inodeState{
 		fileSystem: fileSystem, number: number, generation: generation, metadata: fileSystem.metadata.WithGeneration(number, generation),
+		partitionID: fileSystem.metadata.GetPartitionID(number),
 		requestLock: semaphore.NewWeighted(1), appendLock: semaphore.NewWeighted(1), handles: map[*handle]struct{}{},
 	}
 }

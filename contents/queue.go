@@ -170,7 +170,7 @@ func (s *inodeState) enqueueRecord() {
 
 func (s *inodeState) discardRecord() {
 	if s.record != nil {
-		s.fileSystem.releaseSpace(s.record.reservedBytes)
+		s.releaseSpace(s.record.reservedBytes)
 		s.discardUploads(s.record.uploads)
 		s.record = nil
 	}
@@ -183,7 +183,7 @@ func (s *inodeState) finishBatch(err error) {
 		s.reportLoss(err)
 	}
 	s.queue = slices.Delete(s.queue, 0, 1)
-	s.fileSystem.releaseSpace(b.reservedBytes)
+	s.releaseSpace(b.reservedBytes)
 	s.fileSystem.addReferences(s, -1)
 	b.err = err
 	close(b.done)

@@ -46,7 +46,7 @@ func (s *inodeState) launchUpload(segments []segment, epoch uint64, freedBytes i
 		defer cancel()
 		if u.extents, u.err = s.writeObject(ctx, segments, isSpilled); freedBytes > 0 {
 			u.segments = nil
-			s.fileSystem.releaseSpace(freedBytes)
+			s.releaseSpace(freedBytes)
 		}
 	}()
 	return u

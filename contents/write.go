@@ -120,7 +120,7 @@ func (f *File) TryWriteAt(ctx context.Context, data []byte, offset int64, change
 	if err != nil || len(data) == 0 {
 		return wrapError("write", f.name, err)
 	}
-	if err = f.state.fileSystem.reserveSpace(ctx, b.reservedBytes); err == nil {
+	if err = f.state.reserveSpace(ctx, b.reservedBytes); err == nil {
 		b.addSegment(f.handle, uint64(offset), data, nil)
 		if _, err = f.execute(ctx, b); err == nil {
 			f.state.fileSystem.counters.writtenBytes.Add(uint64(len(data)))
@@ -187,7 +187,7 @@ func (f *File) bufferWrite(ctx context.Context, w write) error {
 			return err
 		}
 	}
-	if err := s.fileSystem.reserveSpace(ctx, space); err != nil {
+	if err := s.reserveSpace(ctx, space); err != nil {
 		return err
 	}
 	s.mutex.Lock()
@@ -200,7 +200,7 @@ func (f *File) bufferWrite(ctx context.Context, w write) error {
 		err = fs.ErrClosed
 	}
 	if err != nil {
-		s.fileSystem.releaseSpace(space)
+		s.releaseSpace(space)
 		return err
 	}
 	isRecord := w.kind == kindAppend && (w.hasNextPart || s.record != nil)

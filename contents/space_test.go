@@ -1,0 +1,63 @@
+package contents_test
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents"
+	"github.com/mulberry-render-works/rangefs/contents/object"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+)
+
+func TestLostPartitionLeavesBufferSpaceForOthers(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		const bound, length, frameCount = 16 << 20, 256 << 10, 20
+		f := &fixture{Cluster: testcluster.Start(t, testcluster.Config{ServerCount: 8}), t: t, ctx: t.Context(), store: object.NewMemory()}
+		creator, _ := f.Dial(client.Config{})
+		root, err := creator.CreateFileSystem(f.ctx, fileSystemName, client.FileSystemOptions{OpenPartitions: 8})
+		require.NoError(t, err)
+		directory, rootServers, err := f.CreateDirectoryApartFromRoot(f.ctx, root)
+		require.NoError(t, err)
+		m, text := f.addMachine(contents.Config{MaxBufferedBytes: bound}), generateText(1, length)
+		var lostFiles []*contents.File
+		for index := range 4 {
+			file, err := m.OpenFile(f.ctx, fmt.Sprint("/cache", index), os.O_RDWR|os.O_CREATE, 0o644)
+			require.NoError(t, err)
+			lostFiles = append(lostFiles, file)
+		}
+		healthy, err := m.OpenFile(f.ctx, directory+"/frame", os.O_RDWR|os.O_CREATE, 0o644)
+		require.NoError(t, err)
+		for _, server := range rootServers {
+			server.Kill()
+		}
+		time.Sleep(5 * time.Second)
+		for _, file := range lostFiles {
+			for offset := int64(0); offset < 2*bound && file.WriteAt(f.withTimeout(time.Second), []byte(text), offset) == nil; offset += length {
+			}
+		}
+		require.InDelta(t, bound-length, m.Statistics().BufferedBytes, length, "the files of one partition have the bound together")
+		result := make(chan error, 1)
+		go func() { result <- lostFiles[0].WriteAt(f.ctx, []byte(text), bound) }() // Its wait must not delay the later writes.
+		synctest.Wait()
+		for index := range int64(frameCount) {
+			require.NoError(t, healthy.WriteAt(f.withTimeout(time.Second), []byte(text), index*length))
+		}
+		require.NoError(t, healthy.Sync(f.withTimeout(time.Second)))
+		require.True(t, strings.Repeat(text, frameCount) == f.read(healthy, 0, frameCount*length))
+		require.Empty(t, result)
+		for _, server := range rootServers {
+			server.Start()
+		}
+		require.NoError(t, errors.Join(<-result, m.Close(f.ctx)))
+		require.Zero(t, m.Statistics().BufferedBytes)
+	})
+}
