@@ -223,6 +223,25 @@ func TestValuesOfRemovedFilesCountAsTrash(t *testing.T) {
 	})
 }
 
+func TestPurgeOfOldFilesWithLargeValuesTakesOnlyTheExcess(t *testing.T) {
+	t.Parallel()
+	runWithSmallMemory(t, testcluster.Config{}, func(t *testing.T, f *memoryFixture) {
+		fileSystem := f.createFileSystem("show", 1, 1)
+		for index := range 60 {
+			path := fmt.Sprint("0/", index)
+			require.NoError(t, getError(fileSystem.Create(t.Context(), path, 0o644)))
+			require.NoError(t, fileSystem.SetXattr(t.Context(), path, "user.a", make([]byte, 30<<10), 0))
+			require.NoError(t, fileSystem.Unlink(t.Context(), path))
+			time.Sleep(20 * time.Millisecond)
+		}
+		for slices.Contains(f.listTrash(fileSystem, 1), "0/0") {
+			f.churnFiles(fileSystem, 1, 1)
+			time.Sleep(time.Second)
+		}
+		require.Contains(t, f.listTrash(fileSystem, 1), "0/20")
+	})
+}
+
 func TestRemovalOfALargeTreePurgesOnlyItsOwnTrash(t *testing.T) {
 	t.Parallel()
 	runWithSmallMemory(t, testcluster.Config{}, func(t *testing.T, f *memoryFixture) {

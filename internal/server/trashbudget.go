@@ -21,6 +21,8 @@ const (
 	trashHysteresisDivisor = 64
 	// purgeStepCount is the number of parts in which the excess is assigned to replicas.
 	purgeStepCount = 64
+	// stepSampleCount bounds the rows of a step whose contents are measured.
+	stepSampleCount = 64
 	// A replica whose purge makes no progress for purgeStallTimeout is left out for as long.
 	purgeStallTimeout = 5 * time.Second
 )
@@ -45,11 +47,13 @@ type trashCutoff struct {
 	replica     *replica
 }
 
-// purgeCursor walks the trash of a replica from its oldest row, in steps of stepRowCount sequences.
+// purgeCursor walks the trash of a replica from its oldest row, in steps of at most stepRowCount sequences.
 type purgeCursor struct {
-	replica        *replica
-	rowBytes       float64
-	stepRowCount   uint64
+	replica      *replica
+	rowBytes     float64
+	stepRowCount uint64
+	// maxBytes bounds the size of one row that is measured.
+	maxBytes       int64
 	oldestSequence uint64
 	// last is the newest row that is selected. The next step would select stepBytes more, up to next.
 	last, next namespace.TrashPosition
@@ -57,7 +61,7 @@ type purgeCursor struct {
 }
 
 func newPurgeCursor(r *replica, stepBytes int64) *purgeCursor {
-	c := &purgeCursor{replica: r}
+	c := &purgeCursor{replica: r, maxBytes: purgeStepCount * stepBytes}
 	r.Inspect(func(state *partition.Partition) {
 		c.oldestSequence, c.rowBytes = state.SeekTrash(0).Sequence, float64(r.memory.rows.Trash)/float64(max(state.TrashRowCount(), 1))
 	})
@@ -74,11 +78,23 @@ func (c *purgeCursor) advance() {
 			return
 		}
 		first := c.next.Sequence
-		end := min(first+c.stepRowCount-1, state.GetTrashSequence())
+		end := c.measureStep(state, first, min(first+c.stepRowCount-1, state.GetTrashSequence()))
 		// A restored inode leaves a gap, so the time may be that of a later row.
 		c.next = namespace.TrashPosition{Sequence: end, RemovalTime: max(state.SeekTrash(end).RemovalTime, c.next.RemovalTime)}
-		c.stepBytes = int64(float64(end-first+1)*c.rowBytes) + 1
 	})
+}
+
+// measureStep sets stepBytes for the rows from first up to last. It returns an earlier end if their contents fill the step before.
+func (c *purgeCursor) measureStep(state *partition.Partition, first, last uint64) (end uint64) {
+	stride := (last-first)/stepSampleCount | 1 // Names and inodes alternate, so it is odd.
+	var byteCount float64
+	for end = first - 1; end < last && byteCount < float64(c.stepRowCount)*c.rowBytes; {
+		rowCount := min(stride, last-end)
+		end += rowCount
+		byteCount += float64(rowCount) * max(c.rowBytes, float64(state.MeasureTrashedContents(end, c.maxBytes)))
+	}
+	c.stepBytes = int64(byteCount) + 1
+	return end
 }
 
 // fileSystemTrash is the trash of one file system on the server that a purge has not selected.

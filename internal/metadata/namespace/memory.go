@@ -87,6 +87,26 @@ func (t *Tables) SeekTrash(sequence uint64) TrashPosition {
 	return TrashPosition{row.sequence, attributes.ChangeTime}
 }
 
+// MeasureTrashedContents returns the bytes of the values and extents that leave with the row of the trash at sequence. It stops
+// counting at maxBytes.
+func (t *Tables) MeasureTrashedContents(sequence uint64, maxBytes int64) (byteCount int64) {
+	key := encodeNumber(sequence)
+	value, found := t.trees[tableTrashOrder].Get(key[:])
+	if !found {
+		return 0
+	}
+	if row := decodeTrashRow(key[:], value); row.table == tableTrashInodes {
+		var cursor btree.Cursor
+		prefix := encodeNumber(row.number)
+		for _, table := range contentTables {
+			for cursor.Seek(t.trees[table], prefix[:]); isAtPrefix(&cursor, prefix[:]) && byteCount < maxBytes; cursor.Next() {
+				byteCount += int64(len(cursor.Key()) + len(cursor.Value()))
+			}
+		}
+	}
+	return byteCount
+}
+
 // GetTrashSequence returns the sequence of the newest row that has entered the trash.
 func (t *Tables) GetTrashSequence() uint64 { return t.trashSequence }
 

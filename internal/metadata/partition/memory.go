@@ -18,6 +18,11 @@ func (p *Partition) SeekTrash(sequence uint64) namespace.TrashPosition {
 	return p.tables.SeekTrash(sequence)
 }
 
+// MeasureTrashedContents is namespace.Tables.MeasureTrashedContents.
+func (p *Partition) MeasureTrashedContents(sequence uint64, maxBytes int64) int64 {
+	return p.tables.MeasureTrashedContents(sequence, maxBytes)
+}
+
 // GetTrashSequence returns the sequence of the newest row that has entered the trash.
 func (p *Partition) GetTrashSequence() uint64 { return p.tables.GetTrashSequence() }
 
