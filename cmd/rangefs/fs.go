@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"time"
@@ -144,12 +145,16 @@ func newFsListCommand(options *globalOptions) *cobra.Command {
 		Example: "  rangefs fs list --json | jq -r '.[].name'",
 		Args:    cobra.NoArgs,
 		RunE: options.runWithAdmin(func(ctx context.Context, managers *admin.Client, _ []string) error {
+			// The status comes first, since it waits until a new leader has the counts. The certificate of a client cannot read it.
+			status, statusErr := managers.GetStatus(ctx)
+			if errors.Is(statusErr, admin.ErrUnavailable) {
+				return statusErr
+			}
 			fileSystems, err := managers.ListFileSystems(ctx)
 			if err != nil {
 				return err
 			}
-			// The certificate of a client cannot read the status.
-			if status, _ := managers.GetStatus(ctx); status.GetUnavailablePartitionCount() != 0 {
+			if status.GetUnavailablePartitionCount() != 0 {
 				options.printNotice(incompleteCountNotice)
 			}
 			documents, rows := []fileSystemDocument{}, [][]string{}

@@ -1,69 +1,24 @@
 package dashboard
 
 import (
-	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"os"
-	"os/exec"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/chromedp/chromedp"
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/testing/browser"
 )
 
-const browserTimeout = time.Minute
-
-// startBrowser returns a tab of headless Chromium that can reach only loopback addresses.
-func startBrowser(t *testing.T) context.Context {
-	executable, err := exec.LookPath("chromium")
-	if err != nil {
-		require.Empty(t, os.Getenv("CI"), "CI must run the browser tests: %v", err)
-		t.Skip("the browser test needs chromium on PATH")
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), browserTimeout)
-	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewExecAllocator(ctx, append(chromedp.DefaultExecAllocatorOptions[:], chromedp.ExecPath(executable),
-		chromedp.DisableGPU, chromedp.WindowSize(1400, 1000), chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
-		chromedp.Flag("host-resolver-rules", "MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"))...)
-	t.Cleanup(cancel)
-	ctx, cancel = chromedp.NewContext(ctx)
-	t.Cleanup(cancel)
-	return ctx
-}
-
-func openPage(tab context.Context, t *testing.T, url string) (evaluateScript func(string) string, waitForText func(selector, expected string)) {
-	evaluateScript = func(expression string) string {
-		t.Helper()
-		result, err := chromedp.Run(tab, chromedp.Evaluate[string]("String("+expression+")"))
-		assert.NoError(t, err, expression)
-		return result
-	}
-	waitForText = func(selector, expected string) {
-		t.Helper()
-		require.EventuallyWithT(t, func(collector *assert.CollectT) {
-			require.Contains(collector, evaluateScript("document.querySelector('"+selector+"')?.textContent"), expected)
-		}, browserTimeout/4, 50*time.Millisecond)
-	}
-	require.NoError(t, chromedp.Do(tab, chromedp.Navigate(url)))
-	return evaluateScript, waitForText
-}
-
-func waitUntilTrue(t *testing.T, evaluateScript func(string) string, expression string) {
-	t.Helper()
-	require.Eventually(t, func() bool { return evaluateScript(expression) == "true" }, browserTimeout/2, 50*time.Millisecond, expression)
-}
-
 func TestPageInBrowser(t *testing.T) {
-	tab := startBrowser(t)
+	tab := browser.Start(t)
 	dashboard, cluster := startDashboard(t)
 	server := httptest.NewServer(dashboard)
 	defer server.Close()
-	evaluateScript, waitForText := openPage(tab, t, server.URL)
+	evaluateScript, waitForText := browser.OpenPage(tab, t, server.URL)
 
 	waitForText("#health", "unavailable")
 	waitForText("#totals", "60,000")
@@ -100,7 +55,7 @@ func TestPageInBrowser(t *testing.T) {
 }
 
 func TestHiddenPageNoticesHangingManager(t *testing.T) {
-	tab := startBrowser(t)
+	tab := browser.Start(t)
 	var isHanging atomic.Bool
 	routes := http.NewServeMux()
 	routes.Handle("/", New(nil, nil))
@@ -113,7 +68,7 @@ func TestHiddenPageNoticesHangingManager(t *testing.T) {
 	})
 	server := httptest.NewServer(routes)
 	t.Cleanup(server.Close)
-	evaluateScript, waitForText := openPage(tab, t, server.URL)
+	evaluateScript, waitForText := browser.OpenPage(tab, t, server.URL)
 	waitForText("title", "healthy")
 	evaluateScript("Object.defineProperty(document, 'hidden', {value: true})")
 	isHanging.Store(true)
@@ -121,12 +76,12 @@ func TestHiddenPageNoticesHangingManager(t *testing.T) {
 }
 
 func TestPageWithoutManagersClaimsNoEmptyCluster(t *testing.T) {
-	tab := startBrowser(t)
+	tab := browser.Start(t)
 	cluster := new(largeCluster)
 	cluster.areManagersDown.Store(true)
 	server := httptest.NewServer(runDashboard(t, cluster))
 	defer server.Close()
-	_, waitForText := openPage(tab, t, server.URL)
+	_, waitForText := browser.OpenPage(tab, t, server.URL)
 	waitForText("#file-system-note", "unknown until the managers answer")
 	waitForText("#totals", "Inodes–")
 }

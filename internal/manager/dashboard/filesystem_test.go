@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/testing/browser"
 	"github.com/mulberry-render-works/rangefs/internal/tool/top"
 )
 
@@ -35,12 +36,12 @@ func (largeFileSystem) CollectFileSystem(_ context.Context, _, directoryPath str
 }
 
 func TestFileSystemPageByKeyboardOnAPhone(t *testing.T) {
-	tab := startBrowser(t)
+	tab := browser.Start(t)
 	dashboard, _ := startDashboard(t)
 	server := httptest.NewServer(dashboard)
 	defer server.Close()
 	require.NoError(t, chromedp.Do(tab, chromedp.EmulateViewport(375, 667)))
-	evaluateScript, waitForText := openPage(tab, t, server.URL)
+	evaluateScript, waitForText := browser.OpenPage(tab, t, server.URL)
 	pressKey := func(key string) { require.NoError(t, chromedp.Do(tab, chromedp.KeyEvent(key))) }
 
 	waitForText("#other-file-systems", "show0")
@@ -49,7 +50,7 @@ func TestFileSystemPageByKeyboardOnAPhone(t *testing.T) {
 	pressKey(kb.Enter)
 	waitForText(".details", "[1152921504606846977, ∞)")
 
-	evaluateScript, waitForText = openPage(tab, t, evaluateScript("document.querySelector('#other-file-systems a').href"))
+	evaluateScript, waitForText = browser.OpenPage(tab, t, evaluateScript("document.querySelector('#other-file-systems a').href"))
 	for selector, expected := range map[string]string{
 		"#name": "show0", "#usage": "3 TiB of 4 TiB (75%)", "#quotas": "partition 7 is unavailable", "#clients": markupName, "#servers": "meta399", "#snapshots": "incomplete",
 	} {
@@ -62,7 +63,7 @@ func TestFileSystemPageByKeyboardOnAPhone(t *testing.T) {
 
 	evaluateScript("(window.focused = document.querySelectorAll('#usage a')[300]).focus()")
 	evaluateScript("window.firstRow = document.querySelector('#usage td').parentElement, firstRow.replaceChildren()")
-	waitUntilTrue(t, evaluateScript, "firstRow.hasChildNodes()") // A poll has rendered the rows again.
+	browser.WaitUntilTrue(t, evaluateScript, "firstRow.hasChildNodes()") // A poll has rendered the rows again.
 	require.Equal(t, "true", evaluateScript("document.activeElement.href === focused.href && document.querySelector('#usage').scrollTop > 0"))
 	require.Equal(t, "true,1", evaluateScript("[document.documentElement.scrollWidth <= innerWidth, document.images.length]"))
 }

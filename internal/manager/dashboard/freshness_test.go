@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/browser"
 	"github.com/mulberry-render-works/rangefs/internal/tool/top"
 )
 
@@ -102,9 +103,9 @@ const recordProblems = `window.problemTexts = [], new MutationObserver(() => pro
 
 func TestOverviewWithdrawsOldAdvice(t *testing.T) {
 	t.Parallel()
-	tab := startBrowser(t)
+	tab := browser.Start(t)
 	url, answers := serveAnswers(t, "/api/state")
-	evaluateScript, waitForText := openPage(tab, t, url)
+	evaluateScript, waitForText := browser.OpenPage(tab, t, url)
 	evaluateScript(recordProblems)
 	answers <- `{"health": "unavailable", "problems": [{"level": "unavailable", "summary": "", "action": "--accept-data-loss"}],
 		"status": {}, "servers": [], "file_systems": [], "history": []}`
@@ -115,9 +116,9 @@ func TestOverviewWithdrawsOldAdvice(t *testing.T) {
 
 func TestFileSystemPageMarksLoadingAndStaleState(t *testing.T) {
 	t.Parallel()
-	tab := startBrowser(t)
+	tab := browser.Start(t)
 	url, answers := serveAnswers(t, "/api/filesystem")
-	evaluateScript, waitForText := openPage(tab, t, url+"/filesystem.html?name=show")
+	evaluateScript, waitForText := browser.OpenPage(tab, t, url+"/filesystem.html?name=show")
 	waitForText("#problems", "Loading")
 	answers <- `{"errors": {}, "servers": [{"name": "meta1"}]}`
 	waitForText("#servers", "meta1")

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/browser"
 	"github.com/mulberry-render-works/rangefs/internal/tool/top"
 )
 
@@ -23,7 +24,7 @@ type faultyCluster struct {
 }
 
 func (*faultyCluster) GetStatus(context.Context) (*pb.ClusterStatus, error) {
-	return &pb.ClusterStatus{ClientRules: &pb.ClientRuleStatus{Rules: &pb.ClientRules{Rules: limitedHost}}}, nil
+	return &pb.ClusterStatus{UnavailablePartitionCount: 24, ClientRules: &pb.ClientRuleStatus{Rules: &pb.ClientRules{Rules: limitedHost}}}, nil
 }
 
 func (*faultyCluster) ListServers(context.Context) (*pb.ServerList, error) {
@@ -50,11 +51,11 @@ func (c *faultyCluster) GetPartitionSlice(context.Context, *pb.PartitionSliceReq
 
 func TestOverviewMarksFaultsAndKeepsItsTable(t *testing.T) {
 	t.Parallel()
-	tab := startBrowser(t)
+	tab := browser.Start(t)
 	server := httptest.NewServer(runDashboard(t, new(faultyCluster)))
 	defer server.Close()
 	require.NoError(t, chromedp.Do(tab, chromedp.EmulateViewport(1366, 768)))
-	evaluateScript, waitForText := openPage(tab, t, server.URL)
+	evaluateScript, waitForText := browser.OpenPage(tab, t, server.URL)
 	waitForText("#servers .slow", "slow")
 	waitForText("#client-rules", "10.0.0.7 limited to 50 requests/s")
 	require.Equal(t, "16", evaluateScript("document.querySelectorAll('#other-file-systems .unavailable a').length"))
@@ -66,10 +67,10 @@ func TestOverviewMarksFaultsAndKeepsItsTable(t *testing.T) {
 
 	require.NoError(t, chromedp.Do(tab, chromedp.EmulateViewport(390, 800)))
 	waitForPoll := func() {
-		waitUntilTrue(t, evaluateScript, "document.querySelector('.details').textContent !== "+fmt.Sprintf("%q", evaluateScript("document.querySelector('.details').textContent")))
+		browser.WaitUntilTrue(t, evaluateScript, "document.querySelector('.details').textContent !== "+fmt.Sprintf("%q", evaluateScript("document.querySelector('.details').textContent")))
 	}
 	waitForPoll()
-	require.Empty(t, evaluateScript(fmt.Sprintf(listOverflows, "html, .summary, .summary strong")))
+	require.Empty(t, evaluateScript(fmt.Sprintf(listOverflows, "html, #totals div, .summary, .summary strong")))
 	evaluateScript(`window.table = document.querySelector('.details'), table.tabIndex = 0, table.focus(), table.scrollLeft = 30,
 		getSelection().selectAllChildren(table.querySelector('td'))`)
 	waitForPoll()
@@ -80,7 +81,7 @@ func TestOverviewMarksFaultsAndKeepsItsTable(t *testing.T) {
 func TestFileSystemPageMarksLimitsAndOpensAnyName(t *testing.T) {
 	t.Parallel()
 	const directory = "/caf\xe9 +%2F&#é"
-	tab := startBrowser(t)
+	tab := browser.Start(t)
 	server := httptest.NewServer(New(nil, collectorFunc(func(_ context.Context, _, directoryPath string) (*top.FileSystemReport, error) {
 		report := &top.FileSystemReport{Report: top.Report{Clients: []top.Client{{Host: "10.0.0.7"}}}, ClientRules: limitedHost, Errors: map[string]string{},
 			InodeCount: 5, InodeQuota: 5, Usage: []top.DirectoryUsage{{Path: "/empty", MaxInodes: 4}, {Path: directory, InodeCount: 5, MaxInodes: 4}}}
@@ -90,7 +91,7 @@ func TestFileSystemPageMarksLimitsAndOpensAnyName(t *testing.T) {
 		return report, nil
 	})))
 	defer server.Close()
-	evaluateScript, waitForText := openPage(tab, t, server.URL+"/filesystem.html?name=show")
+	evaluateScript, waitForText := browser.OpenPage(tab, t, server.URL+"/filesystem.html?name=show")
 	waitForText("#quotas .unavailable", "5 of 5 (100%)")
 	waitForText("#usage .key", "5 of 4 (125%)")
 	waitForText("#clients .degraded", "10.0.0.7 (limited to 50 requests/s)")
