@@ -16,6 +16,9 @@ func newLoadCommand(request *pb.LoadRequest) *pb.ManagerCommand {
 // controlLoad executes an action of a load, and renews the load. The last action returns once every partition has committed it.
 func (m *manager) controlLoad(ctx context.Context, _ *rpc.Peer, request *pb.LoadRequest) (*pb.FileSystemInfo, error) {
 	info := new(pb.FileSystemInfo)
+	if settings := request.FileSystem.GetSettings(); settings != nil {
+		settings.Holds = nil // A dump of release 65ef5a25 keeps them as an unknown field.
+	}
 	if request.Action != pb.LoadAction_LOAD_ACTION_RENEW {
 		if err := m.commitCommands(ctx, newLoadCommand(request)); err != nil || request.Action == pb.LoadAction_LOAD_ACTION_ABORT {
 			return info, err

@@ -10,3 +10,9 @@ returns to the root's partition the holds that others have. A hold is added only
 
 **Tests.** `TestHoldCoversLaterPartitions`, `TestHoldOfTheRootsPartitionCoversAll`, `TestHoldOutlastsARecoveryOfEveryPartition`, `TestHoldThatTheRootHasLostIsRestored`,
 `TestNoHoldIsAddedWhileAPartitionIsUnavailable`.
+
+## After the first fix
+
+A second tester found two gaps beside programs of 65ef5a25. A recovery gave a hold back only to the root's partition, so their collectors deleted in the others
+(`TestRestoreGivesAHoldBackToEveryPartition`). Their dumps carried the managers' holds into a load (`TestLoadIgnoresTheHoldsInTheSettingsOfADump`). Their
+`gc --release` still leaves the managers' record, which only delays deletions.

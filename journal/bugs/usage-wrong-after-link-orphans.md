@@ -6,6 +6,6 @@ An independent tester found it. After the documented repairs of a recovery, 1 to
 fails with a directory and a file of two links, both below a lost directory.
 
 **Fix.** `--link-orphans` counts again at its end if it has found a problem in the metadata. The recount of cluster version 4, which
-also discards the charges, passed the tester's case by itself in one run. The test fails without both.
+also replaces the charges, passed the tester's case by itself in one run. The test fails without both.
 
 **Tests.** `TestUsageIncludesLinkedOrphans`.

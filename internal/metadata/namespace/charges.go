@@ -1,8 +1,8 @@
 package namespace
 
 import (
-	"cmp"
 	"encoding/binary"
+	"math"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
@@ -11,10 +11,31 @@ import (
 
 // Each linked inode that is no directory is charged to one directory that has a name for it:
 //
-//	tableCharges:    number -> varint: number - directory
+//	tableCharges:    number -> varint: number - directory | uvarint, unless zero: the charge epoch, or guessedEpoch
 //	tableExtraLinks: number, directory -> uvarint: its further names there
 //
-// An inode from before version 3 or from a dump has no row until the scan of usagescan.go has claimed it.
+// An inode from before version 3 or from a dump has no row until the scan of usagescan.go has claimed it. A claim may be older
+// than a rename, so it replaces only a charge of an earlier epoch, which no rename since the start of the recount has written.
+
+// guessedEpoch marks the charge of an inode whose remaining names no claim has told.
+const guessedEpoch = math.MaxUint32
+
+func (t *Tables) isChargeConfirmed(number uint64) bool {
+	key := encodeNumber(number)
+	row := t.getValue(tableCharges, key[:])
+	_, size := binary.Varint(row)
+	epoch, _ := binary.Uvarint(row[size:])
+	return size > 0 && epoch == t.contents.ChargeEpoch
+}
+
+func (t *Tables) putCharge(number, directory, epoch uint64) {
+	var buffer [2 * binary.MaxVarintLen64]byte
+	key, row := encodeNumber(number), binary.AppendVarint(buffer[:0], int64(number-directory))
+	if epoch != 0 {
+		row = binary.AppendUvarint(row, epoch)
+	}
+	t.writeRow(tableCharges, key[:], rowValue{row, directory != 0})
+}
 
 // getCharge returns zero for an inode that is not charged.
 func (t *Tables) getCharge(number uint64) (directory uint64) {
@@ -30,9 +51,7 @@ func (t *Tables) moveCharge(number, size, former, directory uint64) {
 	if former == directory {
 		return
 	}
-	var buffer [binary.MaxVarintLen64]byte
-	key := encodeNumber(number)
-	t.writeRow(tableCharges, key[:], rowValue{binary.AppendVarint(buffer[:0], int64(number-directory)), directory != 0})
+	t.putCharge(number, directory, t.contents.ChargeEpoch)
 	t.changeDirectUsage(former, Usage{}, Usage{size, 1})
 	t.changeDirectUsage(directory, Usage{size, 1}, Usage{})
 }
@@ -102,24 +121,18 @@ func (t *Tables) chargeRelink(step *pb.Step, attributes *inode.Attributes) {
 			t.addExtraLinks(number, step.NewParent, 1)
 		}
 		if step.FormerParent != 0 && !t.addExtraLinks(number, step.FormerParent, -1) && step.FormerParent == former || former == 0 && step.NewParent != 0 {
-			directory = cmp.Or(t.takeExtraLink(number), t.getFallbackCharge(former))
+			if directory = t.takeExtraLink(number); directory == 0 && t.version < pb.CommandVersion_COMMAND_VERSION_4 {
+				directory = inode.Root
+			} else if directory == 0 {
+				directory = former
+				t.putCharge(number, former, guessedEpoch)
+			}
 		}
 	}
 	for attributes.LinkCount <= 1 && t.takeExtraLink(number) != 0 {
 		// Only a claim that has raced with an unlink leaves such a row.
 	}
 	t.moveCharge(number, attributes.Size, former, directory)
-}
-
-// getFallbackCharge returns the charge of an inode whose remaining names no claim has told.
-func (t *Tables) getFallbackCharge(former uint64) (directory uint64) {
-	switch {
-	case t.version < pb.CommandVersion_COMMAND_VERSION_4:
-		return inode.Root
-	case t.contents.UsageScan != nil:
-		return 0 // The claim is still to come.
-	}
-	return former // A scan of version 3 has missed a second name in one directory.
 }
 
 func (t *Tables) countExtraLinks(number, directory uint64) uint64 {
@@ -164,6 +177,11 @@ func (t *Tables) applyClaim(claim *pb.UsageClaim) {
 		t.markUsageChange(claim.Inode, 0, Usage{})
 	case charged == 0:
 		t.moveCharge(claim.Inode, attributes.Size, 0, claim.Directory)
+	case !t.isChargeConfirmed(claim.Inode):
+		t.addExtraLinks(claim.Inode, claim.Directory, -1) // A link since the start of the recount has recorded this name.
+		t.putCharge(claim.Inode, claim.Directory, t.contents.ChargeEpoch)
+		t.moveCharge(claim.Inode, attributes.Size, charged, claim.Directory)
+		t.markUsageChange(claim.Directory, 0, Usage{})
 	case attributes.LinkCount > 1 && knownCount <= uint64(min(claim.EarlierNameCount, attributes.LinkCount-1)):
 		t.addExtraLinks(claim.Inode, claim.Directory, 1)
 	default:

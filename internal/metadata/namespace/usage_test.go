@@ -95,6 +95,29 @@ func TestPageOfAnEarlierScanDoesNotAdvanceARecount(t *testing.T) {
 	require.True(t, tables.HasUsageScan())
 }
 
+func TestRecountKeepsEachChargeUntilItsClaim(t *testing.T) {
+	const work, publish = 7, 8
+	tables := newScannedTables(t)
+	file := inode.Attributes{Mode: syscall.S_IFREG, LinkCount: 1, Size: 10}
+	tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_CREATE_INODE, Inode: 9, Attributes: file.Append(nil), NewParent: work}, 1)
+	tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_RELINK_INODE, Inode: 9, LinkDelta: 1, NewParent: publish}, 1)
+	tables.forgetUsageReports()
+	require.Equal(t, Usage{10, 1}, tables.GetUsage(work), "a recount that fails here")
+
+	// The scan of this partition ends, and the name in work is removed, before another partition claims the second name.
+	tables.editContentsState().UsageScan = nil
+	tables.applyClaim(&pb.UsageClaim{Inode: 9, Directory: work})
+	tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_RELINK_INODE, Inode: 9, LinkDelta: -1, FormerParent: work}, 1)
+	tables.applyClaim(&pb.UsageClaim{Inode: 9, Directory: publish})
+	require.Equal(t, []Usage{{}, {10, 1}}, []Usage{tables.GetUsage(work), tables.GetUsage(publish)})
+
+	// A claim that was read before a rename does not undo it.
+	tables.forgetUsageReports()
+	tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_RELINK_INODE, Inode: 9, NewParent: work, FormerParent: publish}, 1)
+	tables.applyClaim(&pb.UsageClaim{Inode: 9, Directory: publish})
+	require.Equal(t, []Usage{{10, 1}, {}}, []Usage{tables.GetUsage(work), tables.GetUsage(publish)})
+}
+
 func TestRecountRepairsAChargeInAnotherDirectory(t *testing.T) {
 	const unrelated = 7
 	tables := newScannedTables(t)

@@ -94,7 +94,8 @@ func (t *Tables) advanceUsageScan(settlement *pb.UsageSettlement) {
 // HasUsageScan reports whether the scan has pages left.
 func (t *Tables) HasUsageScan() bool { return t.contents.GetUsageScan() != nil }
 
-// forgetUsageReports removes all that other partitions and subdirectories have reported, and from version 4 on the charges.
+// forgetUsageReports removes all that other partitions and subdirectories have reported. From version 4 on, each charge
+// then counts only until a claim replaces it.
 func (t *Tables) forgetUsageReports() {
 	var cursor btree.Cursor
 	for cursor.Seek(t.trees[tableUsageSources], nil); cursor.Valid(); cursor.Seek(t.trees[tableUsageSources], nil) {
@@ -106,14 +107,9 @@ func (t *Tables) forgetUsageReports() {
 	if t.version < pb.CommandVersion_COMMAND_VERSION_4 {
 		return
 	}
-	// A claim may be older than a rename, so it corrects no charge. The scan has to find the inodes without one.
-	t.deleteRows(tableCharges)
+	t.editContentsState().ChargeEpoch++
 	t.deleteRows(tableExtraLinks)
-	for key := range t.listRows(tableUsage) {
-		t.markUsageChange(decodeNumber(key), 0, maxUsage)
-	}
-	t.deleteRows(tableUsage)
-	t.deleteRows(tableQuotaAudits)
+	t.StartUsageScan() // The recount may fail before its second phase.
 }
 
 // deleteRows empties a table from which nothing derives: it counts toward no size, and no snapshot has it.

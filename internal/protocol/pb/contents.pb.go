@@ -642,7 +642,9 @@ type ContentsState struct {
 	// The rows of the trash up to this sequence have expired.
 	PurgedTrashSequence uint64 `protobuf:"varint,71,opt,name=purged_trash_sequence,json=purgedTrashSequence,proto3" json:"purged_trash_sequence,omitempty"`
 	// The key of the dentry at which the scan for usage continues. Absent without one.
-	UsageScan     []byte `protobuf:"bytes,72,opt,name=usage_scan,json=usageScan,proto3,oneof" json:"usage_scan,omitempty"`
+	UsageScan []byte `protobuf:"bytes,72,opt,name=usage_scan,json=usageScan,proto3,oneof" json:"usage_scan,omitempty"`
+	// Counts the recounts of usage. Only a charge from the latest one is confirmed. Cluster version 4.
+	ChargeEpoch   uint64 `protobuf:"varint,140,opt,name=charge_epoch,json=chargeEpoch,proto3" json:"charge_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,6 +740,13 @@ func (x *ContentsState) GetUsageScan() []byte {
 		return x.UsageScan
 	}
 	return nil
+}
+
+func (x *ContentsState) GetChargeEpoch() uint64 {
+	if x != nil {
+		return x.ChargeEpoch
+	}
+	return 0
 }
 
 // GarbageReport is the result of READ_KIND_LIST_GARBAGE and READ_KIND_CHECK_REFERENCES.
@@ -954,7 +963,7 @@ const file_contents_proto_rawDesc = "" +
 	"\vpurge_trash\x18F \x01(\bR\n" +
 	"purgeTrash\x120\n" +
 	"\x14forget_usage_reports\x18G \x01(\bR\x12forgetUsageReports\x12(\n" +
-	"\x10start_usage_scan\x18H \x01(\bR\x0estartUsageScan\"\xf5\x02\n" +
+	"\x10start_usage_scan\x18H \x01(\bR\x0estartUsageScan\"\x99\x03\n" +
 	"\rContentsState\x12!\n" +
 	"\fupload_epoch\x18\x01 \x01(\x06R\vuploadEpoch\x12\x1f\n" +
 	"\vis_upgraded\x18\x02 \x01(\bR\n" +
@@ -967,7 +976,8 @@ const file_contents_proto_rawDesc = "" +
 	"\x11trash_age_seconds\x18F \x01(\x04R\x0ftrashAgeSeconds\x122\n" +
 	"\x15purged_trash_sequence\x18G \x01(\x04R\x13purgedTrashSequence\x12\"\n" +
 	"\n" +
-	"usage_scan\x18H \x01(\fH\x00R\tusageScan\x88\x01\x01B\r\n" +
+	"usage_scan\x18H \x01(\fH\x00R\tusageScan\x88\x01\x01\x12\"\n" +
+	"\fcharge_epoch\x18\x8c\x01 \x01(\x04R\vchargeEpochB\r\n" +
 	"\v_usage_scan\"\xe9\x02\n" +
 	"\rGarbageReport\x122\n" +
 	"\aobjects\x18\x01 \x03(\v2\x18.rangefs.ObjectReferenceR\aobjects\x12,\n" +

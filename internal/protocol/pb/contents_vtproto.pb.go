@@ -181,6 +181,7 @@ func (m *ContentsState) CloneVT() *ContentsState {
 	r.MayHaveLostContents = m.MayHaveLostContents
 	r.TrashAgeSeconds = m.TrashAgeSeconds
 	r.PurgedTrashSequence = m.PurgedTrashSequence
+	r.ChargeEpoch = m.ChargeEpoch
 	if rhs := m.Holds; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -530,6 +531,9 @@ func (this *ContentsState) EqualVT(that *ContentsState) bool {
 		return false
 	}
 	if p, q := this.UsageScan, that.UsageScan; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
+		return false
+	}
+	if this.ChargeEpoch != that.ChargeEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1069,6 +1073,13 @@ func (m *ContentsState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChargeEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChargeEpoch))
+		i--
+		dAtA[i] = 0x8
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.UsageScan != nil {
 		i -= len(m.UsageScan)
 		copy(dAtA[i:], m.UsageScan)
@@ -1487,6 +1498,9 @@ func (m *ContentsState) SizeVT() (n int) {
 	if m.UsageScan != nil {
 		l = len(m.UsageScan)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChargeEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChargeEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2718,6 +2732,25 @@ func (m *ContentsState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.UsageScan = []byte{}
 			}
 			iNdEx = postIndex
+		case 140:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargeEpoch", wireType)
+			}
+			m.ChargeEpoch = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChargeEpoch |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

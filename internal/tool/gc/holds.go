@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -98,26 +99,29 @@ func (h Holds) Add(ctx context.Context, name string) ([]client.Partition, error)
 	return partitions, nil
 }
 
-// Restore follows a recovery. It gives the root's partition the holds that only the managers or other partitions have.
+// Restore follows a recovery. It gives the managers and every partition each hold that any of them has.
 func (h Holds) Restore(ctx context.Context) error {
-	addToRoot := func(ctx context.Context, names []string) (err error) {
-		for _, name := range names {
-			err = errors.Join(err, h.FileSystem.ControlContents(ctx, client.RootInode, client.ContentsControl{AddHold: name}))
-		}
-		return err
-	}
 	partitions, err := h.FileSystem.ListPartitions(ctx)
 	if err != nil {
 		return err
 	}
-	known, err := h.List(ctx)
+	names, err := h.List(ctx)
 	if err != nil {
 		return err
 	}
-	return errors.Join(addToRoot(ctx, known), visitPartitions(ctx, partitions[1:], deletionParallelism, func(ctx context.Context, start uint64) error {
+	var mutex sync.Mutex
+	err = visitPartitions(ctx, partitions[1:], deletionParallelism, func(ctx context.Context, start uint64) error {
 		state, err := h.FileSystem.ListGarbage(ctx, start, nil, 1)
-		return errors.Join(err, addToRoot(ctx, slices.DeleteFunc(state.Holds, func(name string) bool { return slices.Contains(known, name) })))
-	}))
+		mutex.Lock()
+		defer mutex.Unlock()
+		names = mergeHolds(names, state.Holds)
+		return err
+	})
+	for _, name := range names {
+		_, addError := h.Add(ctx, name)
+		err = errors.Join(err, addError)
+	}
+	return err
 }
 
 // Release releases the hold and those of its unfinished dumps, or fails with ErrNoHold.

@@ -18,6 +18,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/contents/object"
 	"github.com/mulberry-render-works/rangefs/contents/storage"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
 	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
 )
@@ -136,6 +137,35 @@ func TestHoldOutlastsARecoveryOfEveryPartition(t *testing.T) {
 		require.NoError(t, f.getHolds().Release(t.Context(), "nightly"))
 		require.EqualValues(t, 4, f.collect(t, immediately).DeletedObjectCount)
 		require.False(t, bytes.Contains(dumped, []byte("nightly")))
+	})
+}
+
+// The collectors of release 65ef5a25 read only the copy in each partition.
+func TestRestoreGivesAHoldBackToEveryPartition(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.createFilesInNewPartitions(40, "first")
+		require.NoError(t, f.Admin.AddHold(t.Context(), fileSystemName, "nightly"))
+		require.NoError(t, f.getHolds().Restore(t.Context()))
+		partitions, err := f.fileSystem.ListPartitions(t.Context())
+		require.NoError(t, err)
+		require.Greater(t, len(partitions), 1)
+		for _, partition := range partitions {
+			state, err := f.fileSystem.ListGarbage(t.Context(), partition.Start, nil, 1)
+			require.NoError(t, err)
+			require.Equal(t, []string{"nightly"}, state.Holds)
+		}
+	})
+}
+
+func TestLoadIgnoresTheHoldsInTheSettingsOfADump(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		source, err := f.Admin.GetFileSystem(t.Context(), fileSystemName)
+		require.NoError(t, err)
+		source.Settings.Holds = [][]byte{[]byte("nightly")}
+		loading, err := f.Admin.ControlLoad(t.Context(), &pb.LoadRequest{Action: pb.LoadAction_LOAD_ACTION_BEGIN,
+			FileSystem: &pb.FileSystemRequest{Name: "loaded", RequestId: 1, Settings: source.Settings}, RangeLimits: []uint64{1000}})
+		require.NoError(t, err)
+		require.Empty(t, loading.Settings.Holds)
 	})
 }
 
