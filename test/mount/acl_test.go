@@ -151,13 +151,24 @@ func createLocalDirectory(t *testing.T) string {
 }
 
 // Each call goes to one of two mounts or to the Go API, which no kernel checks first.
+// isolateUmask gives the thread of the test its own umask until restore is called. That thread must not end, since each mount that
+// it has started for another test would then receive its Pdeathsig.
+func isolateUmask(t *testing.T) (restore func()) {
+	runtime.LockOSThread()
+	require.NoError(t, unix.Unshare(unix.CLONE_FS))
+	return func() {
+		unix.Umask(0o022)
+		runtime.UnlockOSThread()
+	}
+}
+
 func TestACLsMatchTheLocalFileSystem(t *testing.T) {
 	const seedCount, callCount = 2, 250
 	skipUnlessRoot(t)
 	local, f := createLocalDirectory(t), startTinyFixture(t)
 	roots, fileSystem := []string{f.mount().Directory, f.mount().Directory}, f.openFileSystem()
-	runtime.LockOSThread() // The thread ends with the test, since it has its own umask.
-	require.NoError(t, errors.Join(unix.Unshare(unix.CLONE_FS), os.Chmod(local, 0o777), os.Chmod(roots[0], 0o777)))
+	defer isolateUmask(t)()
+	require.NoError(t, errors.Join(os.Chmod(local, 0o777), os.Chmod(roots[0], 0o777)))
 	outcomeCounts := map[string]int{}
 	for seed := range uint64(seedCount) {
 		random := rand.New(rand.NewPCG(seed, 0))

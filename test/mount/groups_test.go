@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"syscall"
 	"testing"
 
@@ -48,8 +47,8 @@ func TestUsersInSeveralGroupsHaveTheRightsOfTheLocalFileSystem(t *testing.T) {
 				mount = func(f fixture) *harness.Mount { return f.mount() }
 			}
 			root, fileSystem, random := mount(f).Directory, f.openFileSystem(), rand.New(rand.NewPCG(1, 0))
-			runtime.LockOSThread() // The thread ends with the test, since it has its own umask.
-			require.NoError(t, errors.Join(unix.Unshare(unix.CLONE_FS), os.Chmod(local, 0o777), os.Chmod(root, 0o777)))
+			defer isolateUmask(t)()
+			require.NoError(t, errors.Join(os.Chmod(local, 0o777), os.Chmod(root, 0o777)))
 			unix.Umask(0)
 			outcomeCounts := map[string]int{}
 			for index := range callCount {
