@@ -8,7 +8,8 @@ import (
 )
 
 const (
-	// transferTimeoutTicks bounds each phase of a transfer: the target catches up, and then it wins.
+	// transferTimeoutTicks bounds each phase of a transfer: the target catches up, and then it wins. The leader's own
+	// syncs do not count.
 	transferTimeoutTicks = 10
 )
 
@@ -88,6 +89,9 @@ func (g *Group) tickTransfer() {
 	t := g.transfer
 	if t == nil {
 		return
+	}
+	if !t.isSent && g.leadership != nil && g.leadership.syncedIndex < g.lastIndex && g.lastIndex > g.appliedIndex && !g.host.isDiskStalled.Load() {
+		return // The wait is for this disk, which is completing its syncs.
 	}
 	if t.elapsedTicks++; t.elapsedTicks <= transferTimeoutTicks {
 		return

@@ -51,6 +51,22 @@ func TestLeaderReadsDuringATransferOnlyUntilTheElection(t *testing.T) {
 	})
 }
 
+// The last entry waits for the running sync and then for its own, which together exceed the timeout of a phase.
+func TestTransferWaitsForTheLeadersOwnSyncs(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(1, c.nodes...)
+		g := c.nodes[0].group()
+		c.nodes[0].disk.SetSyncLatency(850 * time.Millisecond)
+		defer c.nodes[0].disk.SetSyncLatency(0)
+		c.startProposal(g, 10)
+		time.Sleep(20 * time.Millisecond)
+		queued := c.startProposal(g, 10)
+		time.Sleep(20 * time.Millisecond)
+		require.NoError(t, g.TransferLeadership(t.Context(), 3, nil))
+		require.NoError(t, (<-queued).err)
+	})
+}
+
 func TestLeaderStepsDownWhenSentTransferFails(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.createGroups(1, c.nodes...)

@@ -20,6 +20,9 @@ const (
 	tableRowBytes = 32
 	// cleanerRetryDelay follows a pass that lacked a file descriptor.
 	cleanerRetryDelay = time.Second
+	// retainedLogFactor bounds the log that is kept for the recipient of a snapshot, in sizes of the checkpoint. The duration
+	// of a transfer, and so the log that follows it, is proportional to that size.
+	retainedLogFactor = 4
 )
 
 // runCleaner frees disk space: checkpoint files that no record names, and old WAL segments.
@@ -57,7 +60,8 @@ func (s *Store) removeUnusedFiles() {
 }
 
 // cleanSegments releases the oldest segments while the WAL is longer than 1.5 times its live data, plus
-// slack. So at most two bytes are copied for each byte that is freed. A full disk also gives up the slack.
+// slack. So at most two bytes are copied for each byte that is freed. A full disk also gives up the slack,
+// and the entries that are retained for snapshots.
 func (s *Store) cleanSegments() error {
 	slackBytes, needsSegment := slackSegments*s.config.SegmentBytes, s.needsSegment.Swap(false)
 	for activeSegment := s.log.DurableEnd().Segment(); ; {
@@ -68,6 +72,9 @@ func (s *Store) cleanSegments() error {
 		replicas := s.listReplicas()
 		liveBytes := s.getTableBytes()
 		for _, r := range replicas {
+			if needsSegment {
+				r.RetainEntries(0)
+			}
 			liveBytes += r.getUsage().liveBytes
 		}
 		if size-slackBytes <= liveBytes*3/2 && (!needsSegment || !s.canEvacuateOnFullDisk(segment, replicas)) {
@@ -136,8 +143,9 @@ func (s *Store) evacuateTables(segment uint32) {
 
 // getKeptOffsetLocked returns the index after which entries must be kept.
 func (r *Replica) getKeptOffsetLocked() uint64 {
+	maxRetainedBytes := max(r.store.config.MaxLiveLogBytes/2, retainedLogFactor*int64(r.checkpoint.FileSize))
 	if r.retainAfter == 0 || r.retainAfter < r.log.offset || r.retainAfter >= r.checkpoint.Index ||
-		sumLogBytes(r.log.getReferencesAfter(r.retainAfter))-r.replayBytes > r.store.config.MaxLiveLogBytes/2 {
+		sumLogBytes(r.log.getReferencesAfter(r.retainAfter))-r.replayBytes > maxRetainedBytes {
 		return r.checkpoint.Index
 	}
 	return r.retainAfter

@@ -99,6 +99,47 @@ func TestRetainedEntriesOutliveCheckpoints(t *testing.T) {
 	})
 }
 
+func TestRetainedEntriesAreBoundedByTheCheckpointSize(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newTestConfig(memorydisk.New(1))
+		s := openStore(t, config)
+		r, payload := createReplica(t, s, 1), strings.Repeat("x", int(config.MaxLiveLogBytes))
+		growLog := func(size int64) (firstIndex uint64) {
+			for appendedBytes := int64(0); appendedBytes < size; {
+				lastIndex := appendEntries(t, r, 50)
+				appendedBytes += r.getUsage().replayBytes
+				commitCheckpoint(t, r, lastIndex, payload)
+			}
+			synctest.Wait()
+			firstIndex, _ = r.FirstIndex()
+			return firstIndex
+		}
+		commitCheckpoint(t, r, appendEntries(t, r, 10), payload)
+		r.RetainEntries(10)
+		require.LessOrEqual(t, growLog(3*config.MaxLiveLogBytes), uint64(11))
+		require.Greater(t, growLog(3*config.MaxLiveLogBytes), uint64(11))
+	})
+}
+
+func TestFullDiskDropsRetainedEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := memorydisk.New(1)
+		config := newTestConfig(d)
+		s := openStore(t, config)
+		r, payload := createReplica(t, s, 1), strings.Repeat("x", 4*int(config.MaxLiveLogBytes))
+		commitCheckpoint(t, r, appendEntries(t, r, 10), payload)
+		r.RetainEntries(10)
+		commitCheckpoint(t, r, appendEntries(t, r, 1000), payload)
+		synctest.Wait()
+		d.SetCapacity(d.UsedBytes())
+		queueEntries(r, 200, nil)
+		time.Sleep(time.Second)
+		defer d.SetCapacity(0)
+		firstIndex, _ := r.FirstIndex()
+		require.Greater(t, firstIndex, uint64(11))
+	})
+}
+
 func TestSnapshotDuringCopyDoesNotReviveEntries(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d := memorydisk.New(1)
