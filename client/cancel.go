@@ -23,6 +23,20 @@ func (o *operation) cancelSequence(x *exchange) bool {
 	return err == nil && isCancelled(&cancellation.response)
 }
 
+// renewSession stores a result under a new sequence. The session would otherwise expire while x waits for its turn, and the outcome of
+// an attempt without a response would then stay unknown.
+func (o *operation) renewSession(x *exchange) {
+	renewal := o.client.acquireExchange()
+	defer o.client.releaseExchange(renewal)
+	renewal.setMutation(pb.MutationKind_MUTATION_KIND_CANCEL, x.owner, "")
+	renewal.entry = x.entry
+	o.beginRenewalSequence(x.entry.PartitionId, &renewal.session)
+	defer o.endMutation(renewal)
+	if o.send(renewal, false) == nil {
+		_, _ = o.waitForSearch(renewal, renewal.search.StartedAt()+routeSuspicionDelay) // The next renewal repeats a failure.
+	}
+}
+
 func isCancelled(response *pb.Response) bool {
 	return response.Status == pb.Status_STATUS_OK && response.Errno == uint32(syscall.ECANCELED)
 }

@@ -15,13 +15,15 @@ import (
 
 const (
 	// slowLeaderTimeout bounds the wait for one attempt while the other replicas still name its server
-	// as the leader. It exceeds the wait for a transaction.
+	// as the leader. The next attempt joins a transaction that is still running.
 	slowLeaderTimeout = 10 * time.Second
 	// After an overload refusal, the delay is the age of the request within these bounds, before jitter.
 	minOverloadBackoff = 50 * time.Millisecond
 	maxOverloadBackoff = time.Second
 	// routeSuspicionDelay is the age at which a request that a server keeps deferring checks the route.
 	routeSuspicionDelay = time.Second
+	// sessionRenewalInterval leaves slowLeaderTimeout and a slow commit of the 60 s after which an idle session can expire.
+	sessionRenewalInterval = 20 * time.Second
 )
 
 var (
@@ -153,7 +155,7 @@ func (o *operation) waitForResult(x *exchange) error {
 	if o.failures[x.entry.PartitionId] != nil {
 		timeout = 0
 	}
-	for {
+	for renewedAge := time.Duration(0); ; {
 		outcome, cause := o.waitForSearch(x, startedAt+timeout)
 		if cause == nil {
 			if err := o.checkEdgeResponse(x); err != nil {
@@ -187,6 +189,11 @@ func (o *operation) waitForResult(x *exchange) error {
 		}
 		if age := c.clock.Now() - startedAt; age < timeout && c.getInterruption(o.ctx) == nil {
 			delay := o.prepareRetry(x, outcome.Address, cause, age)
+			// The oldest mutation of a session renews it for all.
+			if isOldest := x.session.Sequence != 0 && x.session.Sequence == x.session.LowestUnfinishedSequence; isOldest && min(age-renewedAge, timeout-age) >= sessionRenewalInterval {
+				renewedAge = age
+				o.renewSession(x)
+			}
 			_ = router.WaitToRetry(o.ctx, min(delay, timeout-age)) // the end of the context is checked next
 		}
 		remaining := timeout - (c.clock.Now() - startedAt)

@@ -17,13 +17,11 @@ import (
 const (
 	// maxPauseWait is the age from which a pause refuses registrations at once, so that clients walk without hints.
 	maxPauseWait = time.Second
-	// pauseRetention is how long a pause awaits the retry of a change that has timed out behind earlier registrations. It
-	// exceeds a client's longest backoff.
-	pauseRetention = 2 * time.Second
 )
 
 var (
 	errEdgesNeedVersion3 = fmt.Errorf("%w: this server has not learned of cluster version 3 yet", transaction.ErrRetry)
+	errSlowRegistration  = fmt.Errorf("%w: an earlier registration of a path through this directory or link has not committed yet", transaction.ErrRetry)
 	errEdgePaused        = fmt.Errorf("%w: an edge is being changed", transaction.ErrRetry)
 )
 
@@ -133,8 +131,8 @@ func (g *edgeGrantor) pauseRegistrations(ctx context.Context, keys []*pb.LeaseKe
 	resume = func() { g.endPauses(paused) }
 	for _, applied := range awaited {
 		if waitForSignal(ctx, applied) != nil {
-			time.AfterFunc(pauseRetention, resume) // The retry would otherwise wait for new registrations.
-			return nil, transaction.ErrSlowRegistration
+			resume()
+			return nil, errSlowRegistration
 		}
 	}
 	return resume, nil

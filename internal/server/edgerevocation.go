@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -66,8 +67,9 @@ func (r *replica) RevokeEdges(ctx context.Context, keys []*pb.LeaseKey) (release
 		return nil, nil, err
 	}
 	release.Records, err = r.revokeRecords(ctx, r.listRecords(keys...), false)
-	if excess := len(release.Records) - maxRecordsPerMessage; err == nil && excess > 0 {
-		release.Records, err = release.Records[excess:], r.releaseRecords(release.Records[:excess])
+	// After an error, the next attempt continues with the remaining records.
+	if excess := len(release.Records) - maxRecordsPerMessage; excess > 0 {
+		release.Records, err = release.Records[excess:], cmp.Or(r.releaseRecords(release.Records[:excess]), err)
 	}
 	if err != nil {
 		resume()
@@ -110,6 +112,8 @@ func (r *replica) revokeRecords(ctx context.Context, records recordsByHolder, ke
 }
 
 func (r *replica) revokeAt(ctx context.Context, holder uint64, revocation *pb.EdgeRevocation) (isKept []bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, waitTimeout) // It needs no sync.
+	defer cancel()
 	reply, err := r.callForEdges(ctx, holder, &pb.EdgeRequest{Revocation: revocation})
 	return reply.GetIsKept(), err
 }
@@ -158,7 +162,9 @@ func (r *replica) flushEdges(ctx context.Context) (recoveryCount uint64, err err
 		return 0, nil
 	}
 	// An older route could lack a holder.
-	if err := r.fileSystem.routes.FetchRouteFromManagers(ctx); err != nil {
+	routeContext, cancel := context.WithTimeout(ctx, waitTimeout)
+	defer cancel()
+	if err := r.fileSystem.routes.FetchRouteFromManagers(routeContext); err != nil {
 		return 0, fmt.Errorf("%w: the partition was recovered, and needs the current route from the managers: %s", transaction.ErrRetry, err.Error())
 	}
 	g := &r.grantor

@@ -24,6 +24,11 @@ func (s *server) handleTransaction(conn *rpc.ServerConn, requestID uint64, paylo
 		e.proposeAsParticipant(request.EarlierResolve, &pb.PartitionCommand{Prepare: request.Prepare})
 	case request.GetPrepare() != nil:
 		e.serveBlocking((*exchange).servePrepare)
+	case request.GetClaim().GetPrepare() != nil:
+		e.serveBlocking(func(e *exchange, ctx context.Context) error {
+			e.setDisposition(e.replica.executor.ClaimKeys(ctx, request.Claim))
+			return nil
+		})
 	case request.GetResolve() != nil:
 		e.proposeAsParticipant(nil, &pb.PartitionCommand{Resolve: request.Resolve})
 	case request.GetReadIndex() != nil:
@@ -139,7 +144,11 @@ func (e *exchange) serveFetch(barrierError error) {
 		e.reply()
 	default:
 		e.serveBlocking(func(e *exchange, ctx context.Context) error {
-			e.setDisposition(e.repeatWhileLocked(ctx, request.Fetch.Parent, e.fetchKey))
+			disposition := e.repeatWhileLocked(ctx, request.Fetch.Parent, e.fetchKey)
+			if disposition == partition.Locked {
+				disposition = partition.Outdated // The coordinator repeats the mutation after a conflict.
+			}
+			e.setDisposition(disposition)
 			return nil
 		})
 	}

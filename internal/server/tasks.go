@@ -32,10 +32,22 @@ func (g *taskGroup) trySpawn(task func(context.Context)) bool {
 
 // spawnWaiter runs a request that may wait for up to waitTimeout, and reports whether waiterCount was below its bound.
 func (g *taskGroup) spawnWaiter(waiterCount *atomic.Int64, task func(context.Context)) bool {
-	isSpawned := waiterCount.Add(1) <= maxWaitingRequests && g.trySpawn(func(ctx context.Context) {
-		defer waiterCount.Add(-1)
+	return g.spawnCounted(waiterCount, func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, waitTimeout)
 		defer cancel()
+		task(ctx)
+	})
+}
+
+// SpawnMutation implements transaction.Replica.
+func (r *replica) SpawnMutation(task func(context.Context)) bool {
+	return r.server.tasks.spawnCounted(&r.server.clientWaiters, task)
+}
+
+// spawnCounted is spawnWaiter without the timeout.
+func (g *taskGroup) spawnCounted(waiterCount *atomic.Int64, task func(context.Context)) bool {
+	isSpawned := waiterCount.Add(1) <= maxWaitingRequests && g.trySpawn(func(ctx context.Context) {
+		defer waiterCount.Add(-1)
 		task(ctx)
 	})
 	if !isSpawned {

@@ -37,3 +37,6 @@ A plan that reads more than 2,048 ancestors, the most that one path can name, co
 A bound of 1,024 was considered, since 8 s cover it at round trips of up to 7 ms instead of 3.9 ms, but it refuses directories that a
 path can reach. On a slower network a move below 2,048 ancestors still times out. Moves to a greater depth, which succeeded on fast
 networks, are now refused. `TestMoveBelowTooManyAncestorsIsRefused` replaces the test of the known bug.
+
+The plan now has no timeout, and the client's repeated requests join it ([the design](../transaction-progress.md)). So only the client's timeout bounds a move on a slow
+network: `TestMoveBelowManyAncestorsCompletesOnSlowNetwork`.

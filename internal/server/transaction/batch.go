@@ -9,7 +9,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 )
 
 // The mutations that wait for the same single participant share one request for their reads, and one transaction. That covers
@@ -24,8 +23,6 @@ const (
 	maxBatchBytes  = 128 << 10
 	// maxQueuedMutations bounds the mutations in all queues of one executor.
 	maxQueuedMutations = 16384
-	// batchTimeout bounds the wait for the participant of a batch.
-	batchTimeout = 700 * time.Millisecond
 )
 
 // batchKey separates the queues, so that an unreachable participant delays only the mutations that need it.
@@ -76,9 +73,9 @@ func (x *Executor) joinBatch(p *plan) bool {
 	table.queuedCount++
 	queue.waiting, queue.arrivalCount = append(queue.waiting, p), queue.arrivalCount+1
 	// A nonempty queue always has a runner that will return to it. A small batch costs as many messages as a large
-	// one, so a further runner starts only for half a batch, or for two mutations that overlap by chance. A batch with a
-	// slow participant takes too long to wait for.
-	_, isSlow := x.slowParticipants.Load(key.participantID)
+	// one, so a further runner starts only for half a batch, or for two mutations that overlap by chance. A batch on
+	// slow disks takes too long to wait for.
+	isSlow := x.estimateDuration() >= 2*minWaitTimeout
 	if queue.arrivalCount <= 2 || (isSlow || len(queue.waiting)%(maxBatchLength/2) == 0) && queue.runningCount < maxRunningBatches {
 		queue.runningCount++
 		x.replica.Spawn(func(ctx context.Context) { x.runBatches(ctx, key) })
@@ -117,9 +114,9 @@ func (x *Executor) runBatches(ctx context.Context, key batchKey) {
 			startTime, txn.isBatch, txn.unresolved = time.Now(), true, unresolved
 			err = txn.executeBatch(ctx, key, batch)
 			unresolved = txn.unresolved
-		case errors.Is(err, ErrRetry) && time.Since(startTime) > 2*batchTimeout:
-			// A further slowPrepareTimeout would outlast the client's wait, which then reports an unknown outcome.
-			failBatch(batch, err)
+		case errors.Is(err, ErrRetry) && !errors.Is(err, errRefused) && time.Since(startTime) > minWaitTimeout:
+			// A further timeout could outlast the client's wait, which then reports an unknown outcome.
+			x.failJobs(err, batch...)
 		default:
 			// The participant is closed or unreachable. Asking it once per batch would add up the timeouts.
 			x.repeatBatch(batch, err)
@@ -132,11 +129,14 @@ func (x *Executor) runBatches(ctx context.Context, key batchKey) {
 
 // executeBatch commits the mutations that need no wait and do not conflict with each other.
 func (t *transaction) executeBatch(ctx context.Context, key batchKey, batch []*plan) error {
-	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
-	defer cancel()
 	err := t.fetchMissingKeys(ctx, key.participantID, batch)
+	isSilent := err != nil && t.hasSilentParticipant(func(partitionID uint64) bool { return partitionID == key.participantID })
 	for _, p := range batch {
 		var cause error
+		if len(p.missingKeys) > 0 && isSilent {
+			t.failJobs(err, p)
+			continue
+		}
 		if len(p.missingKeys) > 0 {
 			p.time = t.time // The result of a link has the change time that its intent sets.
 			cause = t.buildPlan(getCanceledContext(), p)
@@ -156,17 +156,13 @@ func (t *transaction) executeBatch(ctx context.Context, key batchKey, batch []*p
 	outcome, err := t.commit(ctx)
 	switch {
 	case outcome.IsCommitted:
-		proposals, outcomes := make([]multiraft.Proposal, len(t.members)), make([]partition.Outcome, len(t.members))
-		for index, member := range t.members {
-			proposals[index], outcomes[index].Result = member.Proposal, member.planner.Result
-		}
-		t.replica.CompleteProposals(proposals, outcomes)
+		t.completeJobs(t.members, func(member *plan) partition.Outcome { return partition.Outcome{Result: member.planner.Result} })
 	case err == nil:
 		t.repeatBatch(t.members, getAttemptError(&outcome))
-	case ctx.Err() == nil && (errors.Is(err, errConflict) || errors.Is(err, errRefused) || errors.Is(err, errStaleRoute)):
+	case errors.Is(err, errConflict) || errors.Is(err, errRefused) || errors.Is(err, errStaleRoute):
 		t.repeatBatch(t.members, err)
 	default:
-		failBatch(t.members, err)
+		t.failJobs(err, t.members...)
 	}
 	return err
 }
@@ -203,11 +199,5 @@ func (x *Executor) repeatBatch(batch []*plan, cause error) {
 		} else {
 			x.runAlone(p, cause)
 		}
-	}
-}
-
-func failBatch(batch []*plan, err error) {
-	for _, p := range batch {
-		p.Proposal.Fail(err)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -180,7 +181,12 @@ func (t *transaction) prepare(ctx context.Context, key partition.TransactionKey)
 			}
 		case allocates && (len(t.members) == 1 || !errors.Is(remote.err, errConflict)):
 			t.peers.ReportRefusal(first.placement, remote.response.GetStatus() != pb.Status_STATUS_NOT_OPEN)
-			err = errRefused
+			if err = errRefused; remote.response == nil && !t.hasSlowAllocation() {
+				err = errSlowAllocation
+				for _, member := range t.members {
+					member.hasSlowAllocation = true
+				}
+			}
 		case remote.response.GetStatus() == pb.Status_STATUS_NOT_OPEN:
 			err = errNoDentrySpace
 		default:
@@ -190,10 +196,16 @@ func (t *transaction) prepare(ctx context.Context, key partition.TransactionKey)
 	return participants, err
 }
 
+func (t *transaction) hasSlowAllocation() bool {
+	return slices.ContainsFunc(t.members, func(member *plan) bool { return member.hasSlowAllocation })
+}
+
 func (t *transaction) sendPrepare(ctx context.Context, key partition.TransactionKey, remote *share) {
-	first, call := t.members[0], t.callPrepare
-	if remote.partitionID == first.placement.PartitionID {
-		call = t.call // Another partition can take the new inode.
+	first, startTime := t.members[0], time.Now()
+	if remote.partitionID == first.placement.PartitionID && !t.hasSlowAllocation() { // Another partition may take the new inode sooner.
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, t.getWaitTimeout())
+		defer cancel()
 	}
 	prepare := &pb.Prepare{
 		Id: key.ID(), Steps: remote.steps, ExceedSizeLimit: first.placement.ExceedSizeLimit, Time: t.time, FirstAttemptTime: first.priority.firstAttemptTime,
@@ -201,9 +213,12 @@ func (t *transaction) sendPrepare(ctx context.Context, key partition.Transaction
 	if slices.ContainsFunc(remote.steps, func(step *pb.Step) bool { return step.Kind == pb.StepKind_STEP_KIND_SET_DENTRY }) {
 		t.inspect(func(state *partition.Partition) { prepare.FreedDentryBytes = state.GetFreedDentryBytes(t.localSteps) })
 	}
-	remote.response, remote.err = call(ctx, remote.partitionID, &pb.TransactionRequest{
+	remote.response, remote.err = t.call(ctx, remote.partitionID, &pb.TransactionRequest{
 		Prepare: prepare, EarlierResolve: t.unresolved.getResolve(0), IsBatch: t.isBatch, IsRepair: first.Command.Mutation.RepairsSurplusName,
 	})
+	if remote.err == nil {
+		t.lastCommitDuration.Store(int64(time.Since(startTime)))
+	}
 }
 
 func (t *transaction) buildDecision(key partition.TransactionKey, participants []*pb.Participant) *pb.PartitionCommand {
@@ -223,11 +238,11 @@ func (t *transaction) buildDecision(key partition.TransactionKey, participants [
 // commitDecision commits the decision of command. If only intents of younger transactions lock it, it waits briefly for
 // them and commits again. They may be locked by this transaction's intents, and all would otherwise abort each time.
 func (t *transaction) commitDecision(ctx context.Context, command *pb.PartitionCommand, startTime time.Time) (partition.Outcome, error) {
-	outcome, err := t.revocation.commit(t.replica, command)
+	outcome, err := t.revocation.commit(t.Executor, command)
 	if err != nil || outcome.Disposition != partition.Locked {
 		return outcome, err
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), min(decisionWaitFactor*time.Since(startTime), slowPrepareTimeout))
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), min(decisionWaitFactor*time.Since(startTime), t.getCallTimeout()))
 	defer cancel()
 	for ctx.Err() == nil && t.replica.GetServingTerm() == t.term {
 		var oldest *pb.Prepare
@@ -239,7 +254,7 @@ func (t *transaction) commitDecision(ctx context.Context, command *pb.PartitionC
 		if getPreparePriority(oldest).compare(t.members[0].priority) < 0 {
 			break
 		}
-		waitForSignal(ctx, applied, slowPrepareTimeout)
+		waitForSignal(ctx, applied, math.MaxInt64)
 	}
 	return outcome, nil
 }

@@ -1,7 +1,8 @@
 // Package transaction is the executor of a partition's mutations. Each passes the same stages: it is classified
-// (classify.go), waits for older mutations of the same keys (queue.go), is planned (plan.go), has the copies of what it
+// (classify.go), waits for older mutations of the same keys (queue.go, claim.go), is planned (plan.go), has the copies of what it
 // changes revoked (revocation.go), and commits. A local mutation that meets no obstacle skips to the commit, which is one
 // proposal. Any other commits in a transaction (commit.go), alone or with those that need the same partition (batch.go).
+// A request that repeats a running mutation joins it (job.go).
 //
 // A transaction is optimistic. Its coordinator, the leader of the partition of the (source) parent directory,
 // runs the planner of package namespace on a view that spans partitions and records what was read. Then:
@@ -34,8 +35,10 @@ var (
 	// errNoDentrySpace matches errConflict, so that the members of a batch are repeated one by one.
 	errNoDentrySpace = fmt.Errorf("%w: a participant at the memory limit takes no further dentry", errConflict)
 	// errRefused means that the chosen partition did not take the new inode, and another may.
-	errRefused    = fmt.Errorf("%w: the partition chosen for the new inode did not take it", ErrRetry)
-	errStaleRoute = fmt.Errorf("%w: the server's route is out of date", ErrRetry)
+	errRefused = fmt.Errorf("%w: the partition chosen for the new inode did not take it", ErrRetry)
+	// errSlowAllocation means that it did not answer in time. The next partition gets the timeout of any other participant.
+	errSlowAllocation = fmt.Errorf("%w in time", errRefused)
+	errStaleRoute     = fmt.Errorf("%w: the server's route is out of date", ErrRetry)
 )
 
 // IsStaleRoute reports whether err means that no partition of the server's route owns an inode number.
@@ -70,8 +73,8 @@ type Replica interface {
 	RevokeEdges(ctx context.Context, keys []*pb.LeaseKey) (release *pb.EdgeRelease, resume func(), err error)
 	// Spawn runs a task in the background, with a context that ends when the server stops.
 	Spawn(task func(context.Context))
-	// SpawnRequest is Spawn with the timeout of a client's request. It reports false if too many requests wait.
-	SpawnRequest(task func(context.Context)) bool
+	// SpawnMutation is Spawn for a client's request. It reports false if too many requests wait.
+	SpawnMutation(task func(context.Context)) bool
 }
 
 // Peers are the other partitions of a file system.
@@ -112,14 +115,16 @@ type Executor struct {
 	now         func() time.Time
 	queues      queueTable
 	batches     batchTable
+	jobs        jobTable
 	predictor   predictor
 	// lookupBudget is the number of mutations for which IsDirect still looks up the name.
 	lookupBudget atomic.Int32
 	// lastDuration is the time.Duration of both phases of the last transaction that reached its decision.
 	lastDuration atomic.Int64
-	// slowParticipants maps the partition ids for which callPrepare extends the timeout to the time.Time of the last timeout of
-	// a prepare, which is zero if only a fetch has timed out.
-	slowParticipants sync.Map
+	// lastCommitDuration is that of the last mutation or prepare that has waited for its commit here.
+	lastCommitDuration atomic.Int64
+	// lastFirstAttemptTime makes the priorities of this coordinator's mutations distinct.
+	lastFirstAttemptTime atomic.Int64
 	// silentParticipants maps the ids of the partitions whose last request got no response to the time.Time of that failure.
 	silentParticipants sync.Map
 
@@ -147,7 +152,9 @@ func (x *Executor) inspect(read func(*partition.Partition)) {
 // call sends a request to another partition, and turns every status but STATUS_OK into an error.
 func (x *Executor) call(ctx context.Context, partitionID uint64, request *pb.TransactionRequest) (*pb.Response, error) {
 	startTime := time.Now()
-	response, err := x.peers.Call(ctx, partitionID, request)
+	callContext, cancel := context.WithTimeout(ctx, x.getCallTimeout())
+	defer cancel()
+	response, err := x.peers.Call(callContext, partitionID, request)
 	if err != nil {
 		if ctx.Err() == nil || time.Since(startTime) >= minSilence {
 			x.silentParticipants.Store(partitionID, time.Now())

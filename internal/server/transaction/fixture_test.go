@@ -25,6 +25,8 @@ const (
 	// latency is the duration of a commit, of a revocation, and of each direction of a call.
 	latency        = time.Millisecond
 	requestTimeout = 700 * time.Millisecond
+	// searchTimeout is when the router gives up on a partition without a leader.
+	searchTimeout = time.Second
 )
 
 var dispositionNames = map[partition.Disposition]string{
@@ -107,11 +109,12 @@ func (c *cluster) ChoosePartition(request PlacementRequest) (Placement, error) {
 func (c *cluster) Call(ctx context.Context, partitionID uint64, request *pb.TransactionRequest) (*pb.Response, error) {
 	r := c.replicas[partitionID]
 	if r.checkIsLost() {
-		<-ctx.Done()
-		return nil, ctx.Err()
+		return nil, cmp.Or(clock.Sleep(ctx, searchTimeout), context.DeadlineExceeded)
 	}
 	time.Sleep(latency)
-	response, err := r.serve(ctx, request.CloneVT())
+	serverContext, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	response, err := r.serve(serverContext, request.CloneVT())
 	if err != nil {
 		response = &pb.Response{Status: pb.Status_STATUS_RETRY, Message: err.Error()}
 	}
@@ -138,6 +141,8 @@ func (r *testReplica) serve(ctx context.Context, request *pb.TransactionRequest)
 		r.executor.FinishPrepare(request, &outcome)
 	case request.Prepare != nil:
 		outcome, err = r.executor.Prepare(ctx, request)
+	case request.Claim != nil:
+		outcome.Disposition = r.executor.ClaimKeys(ctx, request.Claim)
 	case request.Query != nil:
 		response.Participants, err = r.executor.Query(ctx, request.Query)
 	case request.Fetch != nil:
@@ -201,12 +206,8 @@ func (r *testReplica) WaitReadBarrier(context.Context) error         { return ni
 func (r *testReplica) WaitForLeases(context.Context) (uint64, error) { return r.GetServingTerm(), nil }
 func (r *testReplica) Spawn(task func(context.Context))              { r.tasks.Go(func() { task(r.ctx) }) }
 
-func (r *testReplica) SpawnRequest(task func(context.Context)) bool {
-	r.Spawn(func(ctx context.Context) {
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		task(ctx)
-	})
+func (r *testReplica) SpawnMutation(task func(context.Context)) bool {
+	r.Spawn(task)
 	return true
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
@@ -32,7 +33,12 @@ type Mutation struct {
 	// Proposal receives the outcome. The executor does not call its Command method.
 	Proposal multiraft.Proposal
 
-	submissionCount int
+	submissionCount  int
+	firstAttemptTime int64
+	// job is nil unless the executor has to complete Proposal.
+	job *job
+	// hasSlowAllocation is set after errSlowAllocation.
+	hasSlowAllocation bool
 }
 
 // Submit takes a mutation for which IsDirect is false, and does not block. If the result is true, the mutation is local after
@@ -43,13 +49,14 @@ func (x *Executor) Submit(mutation *Mutation) (isDirect bool) {
 	mutation.submissionCount++
 	switch {
 	case mutation.submissionCount > maxSubmissions || mutation.Command.Mutation.RepairsSurplusName || x.isContended(mutation.Command.Mutation):
+	case x.queues.isRetained(getMutationID(mutation.Command.Session)):
 	case p.isLocal:
 		var leases revocation
 		if mutation.submissionCount == 1 && leases.revoke(getCanceledContext(), x.replica, p.changedKeys) == nil {
 			mutation.Command.Revoked, mutation.Command.ExceedSizeLimit = leases.revoked, p.placement.ExceedSizeLimit
 			return true
 		}
-	case (err == nil || errors.Is(err, errRemoteRead)) && x.joinBatch(p):
+	case x.joinJob(mutation), (err == nil || errors.Is(err, errRemoteRead)) && x.joinBatch(p):
 		return false
 	}
 	x.runAlone(p, err)
@@ -89,10 +96,14 @@ func getAttemptError(outcome *partition.Outcome) error {
 	}
 }
 
-// runAlone gives a mutation a goroutine, which repeats it until it has an outcome or its timeout ends. cause is the error of its
-// last attempt, if any.
+// runAlone gives a mutation a goroutine, which repeats it until it has an outcome or has waited too long for others. cause is the
+// error of its last attempt, if any.
 func (x *Executor) runAlone(p *plan, cause error) {
+	if x.joinJob(p.Mutation) {
+		return
+	}
 	p.ticket = x.queues.takeTicket(getMutationID(p.Command.Session), p.priority)
+	p.ticket.deadline = time.Now().Add(x.getWaitTimeout() / 2)
 	p.priority = p.ticket.priority
 	p.ticket.arrivalIndex = cmp.Or(p.ticket.arrivalIndex, p.Command.Mutation.ArrivalIndex)
 	p.Command.Mutation.ArrivalIndex = p.ticket.arrivalIndex
@@ -100,17 +111,22 @@ func (x *Executor) runAlone(p *plan, cause error) {
 		p.prefetched = prefetchedReads{} // The older mutation changes them.
 		x.claimKeys(p)
 	}
-	isSpawned := x.replica.SpawnRequest(func(ctx context.Context) {
+	isSpawned := x.replica.SpawnMutation(func(ctx context.Context) {
+		ctx, cancel := x.jobs.cancelWhenIdle(ctx, p.job)
+		defer cancel()
 		outcome, err := x.runAttempts(ctx, p)
+		if !errors.Is(err, errContended) && !isConflict(err) {
+			x.releaseRemoteKeys(p)
+		}
 		if x.queues.returnTicket(p.ticket, errors.Is(err, ErrRetry)); err != nil {
-			p.Proposal.Fail(err)
+			x.failJobs(err, p)
 		} else {
-			x.replica.CompleteProposals([]multiraft.Proposal{p.Proposal}, []partition.Outcome{outcome})
+			x.completeJobs([]*plan{p}, func(*plan) partition.Outcome { return outcome })
 		}
 	})
 	if !isSpawned {
 		x.queues.returnTicket(p.ticket, true)
-		p.Proposal.Fail(multiraft.ErrOverloaded)
+		x.failJobs(multiraft.ErrOverloaded, p)
 	}
 }
 
@@ -122,6 +138,7 @@ func (x *Executor) claimKeys(p *plan) {
 
 // runAttempts returns an outcome for the client, an error that matches ErrRetry, or that of a proposal.
 func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome, error) {
+	startTime := time.Now()
 	for backoff, lockCount, hasRefreshedRoute := minConflictBackoff, 0, false; ; {
 		switch hasTurn, result := x.waitOrCombine(ctx, p); {
 		case result.isFinal:
@@ -131,16 +148,21 @@ func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome,
 		}
 		applied := x.replica.GetApplySignal()
 		outcome, err := x.attempt(ctx, p)
-		if errors.Is(err, errLongPlan) || errors.Is(err, ErrSlowRegistration) {
-			extended, cancel := extendDeadline(ctx, longPlanTimeout)
-			outcome, err = x.attempt(extended, p)
-			cancel()
-		}
 		if x.queues.endAttempt(p.ticket, false); isConflict(err) {
 			x.claimKeys(p)
 		}
+		deadline := startTime.Add(x.getWaitTimeout())
+		if errors.Is(err, errNeedsClaims) || isConflict(err) && len(p.shares) > 0 {
+			if err := x.claimRemoteKeys(ctx, p, deadline); err != nil {
+				return partition.Outcome{}, err
+			}
+		}
 		switch {
 		case err == nil || ctx.Err() != nil:
+			return outcome, err
+		case errors.Is(err, errNeedsClaims) || errors.Is(err, errSlowAllocation):
+			continue
+		case !time.Now().Before(deadline):
 			return outcome, err
 		case errors.Is(err, errRefused) || errors.Is(err, errNeedsRevocation):
 			continue
@@ -152,7 +174,9 @@ func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome,
 			continue
 		case errors.Is(err, errStaleRoute) && !hasRefreshedRoute:
 			hasRefreshedRoute = true
-			x.peers.RefreshRoute(ctx)
+			refreshContext, cancel := context.WithDeadline(ctx, deadline)
+			x.peers.RefreshRoute(refreshContext)
+			cancel()
 		case !isConflict(err):
 			return outcome, err
 		}
@@ -181,6 +205,9 @@ func (x *Executor) attempt(ctx context.Context, p *plan) (outcome partition.Outc
 	if p.prefetched = (prefetchedReads{}); p.isLocal != wasLocal && p.ticket.keys != nil {
 		x.claimKeys(p)
 	}
+	if err == nil && p.needsClaims() {
+		err = errNeedsClaims
+	}
 	if err == nil {
 		err = txn.addMember(ctx, p)
 	}
@@ -190,11 +217,15 @@ func (x *Executor) attempt(ctx context.Context, p *plan) (outcome partition.Outc
 	command := &p.Command
 	if p.isLocal {
 		command.ExceedSizeLimit = p.placement.ExceedSizeLimit
-		outcome, err = txn.revocation.commit(x.replica, command)
+		outcome, err = txn.revocation.commit(x, command)
 		p.changedKeys.addOutcome(&outcome)
 	} else {
 		combined := txn.combineWaiters()
 		outcome, err = txn.commit(ctx)
+		p.hasRemoteTurn, p.claimedPartitions = false, slices.DeleteFunc(p.claimedPartitions, func(partitionID uint64) bool {
+			remote := txn.findShare(partitionID)
+			return remote != nil && remote.response != nil
+		})
 		x.resolveInBackground(txn.unresolved)
 		x.queues.finishCombined(combined, &outcome, err)
 		x.queues.endAttempt(p.ticket, err == nil || isConflict(err))

@@ -3,6 +3,7 @@ package transaction
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -13,7 +14,7 @@ var errPending = fmt.Errorf("%w: the transaction is still being driven", ErrRetr
 // IsPrepareDirect reports whether the prepare of request can be proposed without a wait. The caller then passes its outcome to
 // FinishPrepare, and otherwise calls Prepare.
 func (x *Executor) IsPrepareDirect(request *pb.TransactionRequest) bool {
-	if x.queues.queueCount.Load() > 0 && x.queues.hasQueue(listLockedKeys(request.Prepare.Steps)) {
+	if x.queues.queueCount.Load() > 0 && (x.queues.hasQueue(listLockedKeys(request.Prepare.Steps)) || x.queues.isRetained(getPrepareID(request.Prepare))) {
 		return false
 	}
 	keys := x.findPrepareKeys(request)
@@ -28,20 +29,37 @@ func (x *Executor) findPrepareKeys(request *pb.TransactionRequest) (keys changed
 	return keys
 }
 
-// Prepare waits for its turn, revokes the copies of what the prepare of request changes, and commits the intent. That then
+// Prepare checks its turn, revokes the copies of what the prepare of request changes, and commits the intent. That then
 // blocks new copies until it is resolved.
 func (x *Executor) Prepare(ctx context.Context, request *pb.TransactionRequest) (outcome partition.Outcome, err error) {
 	preparer := x.takePrepareTicket(request.Prepare)
 	defer func() { x.returnPrepareTicket(preparer, request, &outcome) }()
-	if !x.queues.waitForTurn(ctx, preparer, listLockedKeys(request.Prepare.Steps), x.getStallPolicy()) {
+	if !x.admitPrepare(ctx, preparer, request) {
 		return partition.Outcome{Disposition: partition.Locked}, nil
 	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), x.getCallTimeout()) // The coordinator waits as long.
+	defer cancel()
 	var revoked revocation
 	defer revoked.end()
 	if err := revoked.revoke(ctx, x.replica, x.findPrepareKeys(request)); err != nil {
 		return outcome, err
 	}
-	return revoked.commit(x.replica, &pb.PartitionCommand{Prepare: request.Prepare})
+	return revoked.commit(x, &pb.PartitionCommand{Prepare: request.Prepare})
+}
+
+// admitPrepare reports whether a prepare has its turn. Only a batch waits for it, since it holds neither an intent nor a turn.
+func (x *Executor) admitPrepare(ctx context.Context, preparer *ticket, request *pb.TransactionRequest) bool {
+	keys, hadTurn := listLockedKeys(request.Prepare.Steps), preparer.hasTurn
+	if preparer.hasTurn = false; hadTurn && preparer.hasOvertaken {
+		return true
+	}
+	if hadTurn { // The reads and local mutations that are waiting now have arrived after its claim.
+		keys = slices.DeleteFunc(keys, func(locked key) bool { return locked.delaysOnlyPrepares })
+	}
+	if !request.IsBatch {
+		ctx = getCanceledContext()
+	}
+	return x.queues.waitForTurn(ctx, preparer, keys, x.getStallPolicy())
 }
 
 // FinishPrepare takes the outcome of a direct prepare.
@@ -51,9 +69,12 @@ func (x *Executor) FinishPrepare(request *pb.TransactionRequest, outcome *partit
 	}
 }
 
+func getPrepareID(prepare *pb.Prepare) operationID {
+	return operationID{prepare.Id.GetCoordinator(), uint64(partition.GetPriorityTime(prepare))}
+}
+
 func (x *Executor) takePrepareTicket(prepare *pb.Prepare) *ticket {
-	initial := getPreparePriority(prepare)
-	return x.queues.takeTicket(operationID{initial.coordinatorID, uint64(initial.firstAttemptTime)}, initial)
+	return x.queues.takeTicket(getPrepareID(prepare), getPreparePriority(prepare))
 }
 
 // returnPrepareTicket claims the keys of a prepare that has met a conflict, for its next attempt. A batch has no next attempt.

@@ -41,6 +41,10 @@ type plan struct {
 	overlay *overlay
 	// refusesCombining is set once a partition has lacked the space for a transaction that the mutation shared.
 	refusesCombining bool
+	// hasRemoteTurn is set from the end of claimRemoteKeys until the next prepare.
+	hasRemoteTurn bool
+	// claimedPartitions have a claim of the mutation that no prepare has taken over.
+	claimedPartitions []uint64
 }
 
 // share is the part of a transaction in one other partition.
@@ -55,7 +59,16 @@ type share struct {
 
 func (x *Executor) newPlan(mutation *Mutation) *plan {
 	now := x.now().UnixNano()
-	return &plan{Mutation: mutation, time: now, priority: priority{firstAttemptTime: now, coordinatorID: x.partitionID}}
+	for mutation.firstAttemptTime == 0 {
+		if last := x.lastFirstAttemptTime.Load(); x.lastFirstAttemptTime.CompareAndSwap(last, max(now, last+1)) {
+			mutation.firstAttemptTime = max(now, last+1)
+		}
+	}
+	return &plan{Mutation: mutation, time: now, priority: priority{firstAttemptTime: mutation.firstAttemptTime, coordinatorID: x.partitionID}}
+}
+
+func (p *plan) hasParticipant(partitionID uint64) bool {
+	return slices.ContainsFunc(p.shares, func(remote *share) bool { return remote.partitionID == partitionID })
 }
 
 // buildPlan runs the POSIX rules and divides the checks and effects among the partitions. With the context of
@@ -81,8 +94,6 @@ func (x *Executor) buildPlan(ctx context.Context, p *plan) error {
 		return nil
 	case view.err == nil:
 		return x.assignSteps(p, view)
-	case errors.Is(ctx.Err(), context.DeadlineExceeded) && len(view.laterInodes) >= minLongPlanReads:
-		return errLongPlan
 	case errors.Is(view.err, errRemoteRead):
 		p.missingKeys = x.listRemoteReads(command.Mutation, view.missingKey)
 	}

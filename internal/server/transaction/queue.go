@@ -19,13 +19,13 @@ import (
 // older operation may need a lost partition. See journal/executor.md.
 
 const (
-	// maxTurnWait leaves an operation that gets its turn enough of the request's timeout for an attempt.
-	maxTurnWait = 350 * time.Millisecond
-	// An operation stops waiting for a queue in which nothing has finished for twice the duration of the last transaction,
-	// within these bounds.
+	// maxTurnWait is how long one request of another partition waits for its turn. The next keeps its position.
+	maxTurnWait = minWaitTimeout / 2
+	// An operation stops waiting for a queue in which nothing has finished for twice the duration of a transaction, and for at
+	// least minStallTimeout. maxStallTimeout applies while a partition may be lost.
 	minStallTimeout = 200 * time.Millisecond
 	maxStallTimeout = 2 * time.Second
-	// claimDuration is how long the claim of a refused operation awaits its retry, and how long that of a read lasts.
+	// claimDuration is how long the claim of a refused operation awaits its retry, and the least that the claim of a read lasts.
 	claimDuration = 100 * time.Millisecond
 	// ticketRetention is how long a refused mutation keeps its priority. It exceeds a client's longest backoff.
 	ticketRetention = 2 * time.Second
@@ -83,6 +83,19 @@ type ticket struct {
 	offer *offer
 	// isSerial is set for a transaction of this partition, which also waits for the running attempt of a younger one.
 	isSerial bool
+	// awaitsRunner is set for a pb.KeyClaim, which waits for that attempt too, but starts none.
+	awaitsRunner bool
+	retainedState
+}
+
+// retainedState passes from a ticket to that of the next request of its operation.
+type retainedState struct {
+	// stallTimeout is that of the coordinator of a pb.KeyClaim. It is guarded by the table's mutex.
+	stallTimeout time.Duration
+	// hasTurn is set from a successful pb.KeyClaim until its prepare. hasOvertaken means that it has left a stalled queue.
+	hasTurn, hasOvertaken bool
+	// hasClaimedRemotely is set for a mutation that has met contention at a participant.
+	hasClaimedRemotely bool
 }
 
 type queue struct {
@@ -129,10 +142,24 @@ func (t *queueTable) takeTicket(id operationID, initial priority) *ticket {
 	if previous := t.retained[id]; previous != nil {
 		delete(t.retained, id)
 		taken.priority, taken.waitStart, taken.arrivalIndex = previous.priority, previous.waitStart, previous.arrivalIndex
+		taken.retainedState = previous.retainedState
 		t.dequeue(previous)
 		t.enqueue(taken, previous.keys)
 	}
 	return taken
+}
+
+// isRetained reports whether a refused request has left a ticket for id.
+func (t *queueTable) isRetained(id operationID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.retained[id] != nil
+}
+
+func (t *queueTable) setStallTimeout(claimant *ticket, timeout time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	claimant.stallTimeout = timeout
 }
 
 // returnTicket ends a request. isRetried tells whether the operation is expected to come again.
@@ -150,8 +177,12 @@ func (t *queueTable) returnTicket(returned *ticket, isRetried bool) {
 		t.retained = map[operationID]*ticket{}
 	}
 	t.retained[returned.id] = returned
-	t.expireClaim(returned)
-	time.AfterFunc(ticketRetention, func() {
+	duration := claimDuration
+	if returned.stallTimeout > 0 { // The coordinator may wait at another participant, and then plans again.
+		duration = maxTurnWait + returned.stallTimeout
+	}
+	t.expireClaim(returned, duration)
+	time.AfterFunc(max(ticketRetention, duration), func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		if t.retained[returned.id] == returned {
@@ -185,9 +216,9 @@ func (t *queueTable) recordProgressLocked(claimant *ticket) {
 	}
 }
 
-// expireClaim dequeues a ticket after claimDuration.
-func (t *queueTable) expireClaim(expiring *ticket) *time.Timer {
-	return time.AfterFunc(claimDuration, func() {
+// expireClaim dequeues a ticket after duration.
+func (t *queueTable) expireClaim(expiring *ticket, duration time.Duration) *time.Timer {
+	return time.AfterFunc(duration, func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		t.dequeue(expiring)
@@ -308,19 +339,20 @@ func (t *queueTable) findPredecessor(waiter *ticket, keys []key, lastSerial uint
 		}
 		if count > 0 {
 			dequeued = q.tickets[count-1].dequeued
-		} else if q != nil && q.runner != nil && q.runner != waiter && waiter.isSerial {
+		} else if q != nil && q.runner != nil && q.runner != waiter && (waiter.isSerial || waiter.awaitsRunner) {
 			dequeued = q.attemptEnded
 		} else {
 			continue
 		}
 		stalled := min(time.Since(waiter.waitStart), time.Since(q.progressTime))
+		timeout := stall.timeout
 		if !stall.releasesAll {
-			stalled = min(stalled, time.Since(q.overtakeTime))
+			stalled, timeout = min(stalled, time.Since(q.overtakeTime)), max(timeout, q.tickets[0].stallTimeout)
 		}
-		if stalled < stall.timeout {
-			return dequeued, stall.timeout - stalled
+		if stalled < timeout {
+			return dequeued, timeout - stalled
 		}
-		q.overtakeTime = time.Now()
+		q.overtakeTime, waiter.hasOvertaken = time.Now(), true
 		break
 	}
 	for _, claimed := range waiter.keys {
@@ -332,8 +364,10 @@ func (t *queueTable) findPredecessor(waiter *ticket, keys []key, lastSerial uint
 }
 
 func (x *Executor) getStallPolicy() (stall stallPolicy) {
-	stall.timeout = min(max(2*time.Duration(x.lastDuration.Load()), minStallTimeout), maxStallTimeout)
-	stall.releasesAll = x.hasSilentParticipant(func(uint64) bool { return true })
+	stall.timeout = max(2*x.estimateDuration(), minStallTimeout)
+	if stall.releasesAll = x.hasSilentParticipant(func(uint64) bool { return true }); stall.releasesAll {
+		stall.timeout = min(stall.timeout, maxStallTimeout)
+	}
 	return stall
 }
 
@@ -350,7 +384,7 @@ func (x *Executor) RepeatWhileLocked(ctx context.Context, number uint64, execute
 			reader = x.queues.takeTicket(operationID{}, priority{})
 			x.queues.claim(reader, []key{{inode: number}}, true)
 			defer x.queues.returnTicket(reader, false)
-			defer x.queues.expireClaim(reader).Stop()
+			defer x.queues.expireClaim(reader, max(claimDuration, x.estimateDuration())).Stop()
 		}
 		waitForSignal(ctx, applied, math.MaxInt64)
 	}

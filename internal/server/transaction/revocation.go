@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -47,7 +48,9 @@ type revocation struct {
 // must not wait may be repeated, and adds its keys.
 func (r *revocation) revoke(ctx context.Context, replica Replica, keys changedKeys) (err error) {
 	if len(keys.leases) > 0 {
-		term, err := replica.WaitForLeases(ctx)
+		leaseContext, cancel := context.WithTimeout(ctx, minWaitTimeout)
+		defer cancel()
+		term, err := replica.WaitForLeases(leaseContext)
 		if err != nil {
 			return err
 		}
@@ -67,7 +70,9 @@ func (r *revocation) revoke(ctx context.Context, replica Replica, keys changedKe
 }
 
 // commit proposes the release of the revoked edges, and command in the same entry.
-func (r *revocation) commit(replica Replica, command *pb.PartitionCommand) (partition.Outcome, error) {
+func (r *revocation) commit(x *Executor, command *pb.PartitionCommand) (partition.Outcome, error) {
+	replica, startTime := x.replica, time.Now()
+	defer func() { x.lastCommitDuration.Store(int64(time.Since(startTime))) }()
 	if command.Revoked = r.revoked; r.release.SizeVT() == 0 {
 		return replica.Commit(command)
 	}

@@ -29,7 +29,7 @@ func TestParticipantIsSkippedOnlyAfterARecentTimeout(t *testing.T) {
 		link := &pb.Mutation{Kind: pb.MutationKind_MUTATION_KIND_LINK, Inode: 1, Name: []byte("link"), TargetInode: 1000}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		_, err := executor.callPrepare(ctx, silentPartitionID, &pb.TransactionRequest{})
+		_, err := executor.call(ctx, silentPartitionID, &pb.TransactionRequest{})
 		require.ErrorIs(t, err, ErrRetry)
 		require.ErrorIs(t, executor.CheckParticipant(link), ErrRetry)
 		time.Sleep(5 * time.Second)

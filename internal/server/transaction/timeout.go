@@ -1,71 +1,49 @@
 package transaction
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
-// slowPrepareTimeout covers several syncs of a slow disk that a majority needs, and is below the client's wait for a slow
-// leader. The router gives up sooner on a leader that no other replica names.
-const slowPrepareTimeout = 8 * time.Second
+// An attempt has no timeout. Each of its requests has one, and every wait for another operation is measured in the duration of
+// recent transactions. See journal/transaction-progress.md.
 
-// A plan that has read minLongPlanReads inodes when its context ends is repeated with longPlanTimeout, which is below the
-// client's wait for a slow leader.
 const (
-	minLongPlanReads = 32
-	longPlanTimeout  = 8 * time.Second
+	// minWaitTimeout is how long a request of a client is repeated after conflicts, if transactions are fast.
+	minWaitTimeout = 700 * time.Millisecond
+	// slowCallTimeout covers several syncs of a slow disk that a majority needs, and is below the client's wait for a slow
+	// leader. The router gives up sooner on a leader that no other replica names.
+	slowCallTimeout = 8 * time.Second
+	// maxTransactionDuration bounds the estimate after a single long stall.
+	maxTransactionDuration = 15 * time.Second
 )
 
-var errLongPlan = fmt.Errorf("%w: reading the ancestors of the directory exceeded the timeout", ErrRetry)
-
-// ErrSlowRegistration is an error of [Replica.RevokeEdges], after which the mutation is also repeated with longPlanTimeout.
-var ErrSlowRegistration = fmt.Errorf("%w: an earlier registration of a path through this directory or link has not committed yet", ErrRetry)
-
-// extendDeadline replaces the deadline of ctx. A cancellation before that deadline still ends the result.
-func extendDeadline(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
-	extended, cancel := context.WithTimeout(context.WithoutCancel(ctx), timeout)
-	stop := context.AfterFunc(ctx, func() {
-		if errors.Is(ctx.Err(), context.Canceled) {
-			cancel()
-		}
-	})
-	return extended, func() {
-		stop()
-		cancel()
-	}
+// estimateDuration returns the expected duration of both phases of a transaction.
+func (x *Executor) estimateDuration() time.Duration {
+	return min(time.Duration(max(x.lastDuration.Load(), 2*x.lastCommitDuration.Load())), maxTransactionDuration)
 }
 
-// callPrepare is call for a prepare. If the last prepare of that participant outlasted its ctx, this one gets
-// slowPrepareTimeout instead, since every attempt with the same timeout would fail too.
-func (x *Executor) callPrepare(ctx context.Context, partitionID uint64, request *pb.TransactionRequest) (*pb.Response, error) {
-	callContext := ctx
-	if _, isSlow := x.slowParticipants.Load(partitionID); isSlow && ctx.Err() == nil {
-		extended, cancel := extendDeadline(ctx, slowPrepareTimeout)
-		defer cancel()
-		callContext = extended
-	}
-	response, err := x.call(callContext, partitionID, request)
-	if ctx.Err() != nil {
-		x.slowParticipants.Store(partitionID, time.Now())
-	} else if err == nil {
-		x.slowParticipants.Delete(partitionID)
-	}
-	return response, err
+// getWaitTimeout returns the age from which a conflict returns a request to its client. The next request keeps its ticket.
+func (x *Executor) getWaitTimeout() time.Duration {
+	return min(max(2*x.estimateDuration(), minWaitTimeout), slowCallTimeout)
+}
+
+// getCallTimeout bounds one request to another partition.
+func (x *Executor) getCallTimeout() time.Duration {
+	return max(2*x.estimateDuration(), slowCallTimeout)
 }
 
 // participantSkipDuration exceeds the interval of the router's timeouts while a lost participant is retried.
 const participantSkipDuration = 4 * time.Second
 
-// CheckParticipant fails if the last prepare at the partition of a key of mutation has timed out within participantSkipDuration.
+// CheckParticipant fails if the last request to the partition of a key of mutation has failed within participantSkipDuration.
 func (x *Executor) CheckParticipant(mutation *pb.Mutation) error {
 	for _, changed := range x.appendKeys(nil, mutation) {
 		partitionID := x.peers.FindOwner(changed.inode)
-		if timedOutAt, isSlow := x.slowParticipants.Load(partitionID); isSlow && time.Since(timedOutAt.(time.Time)) < participantSkipDuration {
-			return fmt.Errorf("%w: partition %d: the last prepare timed out", ErrRetry, partitionID)
+		if x.hasSilentParticipant(func(silentID uint64) bool { return silentID == partitionID }) {
+			return fmt.Errorf("%w: partition %d: the last request got no response", ErrRetry, partitionID)
 		}
 	}
 	return nil

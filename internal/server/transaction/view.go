@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
-	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
@@ -96,9 +95,6 @@ func (v *recordingView) fetchRemote(number uint64, name []byte) *pb.Fetched {
 	}
 	var response *pb.Response
 	if response, v.err = v.executor.call(v.ctx, owner, &pb.TransactionRequest{Fetch: key}); v.err != nil {
-		if v.ctx.Err() != nil {
-			v.executor.slowParticipants.LoadOrStore(owner, time.Time{}) // It may have waited for a slow commit.
-		}
 		return nil
 	}
 	return v.recordRemoteRead(key, &pb.Fetched{

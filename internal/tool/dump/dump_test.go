@@ -20,7 +20,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/manager/state"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -142,18 +141,14 @@ func TestLoadIntoAnotherClusterKeepsEverything(t *testing.T) {
 
 // Each worker moves its one file and its one directory between partitions, so a dump that is not a cut, or that
 // resolves an intent wrongly, has one of them twice or not at all.
-func TestDumpUnderLoadIsOneCut(t *testing.T) { require.NoError(t, dumpBesideRenames(t, 0)) }
+func TestDumpUnderLoadIsOneCut(t *testing.T) { dumpBesideRenames(t, 0) }
 
-// Only the timeout of a rename is expected to fail. Every dump must still be one cut.
-func TestKnownBugRenamesStarveOnSlowDisks(t *testing.T) {
-	knownbug.ExpectFailure(t, "renames-starve-on-slow-disks", dumpBesideRenames(t, 950*time.Millisecond))
-}
+func TestDumpWithUnevenCommitsIsOneCut(t *testing.T) { dumpBesideRenames(t, 950*time.Millisecond) }
 
-// dumpBesideRenames gives half of the servers syncLatency. It returns the timeouts of renames, and fails t for anything else.
-func dumpBesideRenames(t *testing.T, syncLatency time.Duration) error {
-	const workerCount, directoryCount = 8, 8
-	var timeouts [workerCount]error
+// dumpBesideRenames gives half of the servers syncLatency.
+func dumpBesideRenames(t *testing.T, syncLatency time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
+		const workerCount, directoryCount = 8, 8
 		ctx := t.Context()
 		w := startWorld(t, client.FileSystemOptions{OpenPartitions: 4})
 		testcluster.CreateSample(t, w.source, directoryCount, 1)
@@ -169,10 +164,7 @@ func dumpBesideRenames(t *testing.T, syncLatency time.Duration) error {
 			workers.Go(func() {
 				for random := rand.New(rand.NewPCG(1, uint64(worker))); workContext.Err() == nil; {
 					next := fmt.Sprintf("/shots/%03d/token%d", random.IntN(directoryCount), worker)
-					if err := w.source.Rename(ctx, path, next); errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrUnknownOutcome) {
-						timeouts[worker] = err
-						return
-					} else if err != nil {
+					if err := w.source.Rename(ctx, path, next); err != nil {
 						t.Errorf("rename during a dump: %v", err)
 						return
 					}
@@ -208,7 +200,6 @@ func dumpBesideRenames(t *testing.T, syncLatency time.Duration) error {
 		}
 		w.RequireConsistent()
 	})
-	return errors.Join(timeouts[:]...)
 }
 
 func createLargeValues(w *world) {
