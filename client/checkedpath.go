@@ -30,6 +30,9 @@ var errPathRefused = errors.New("a cached path was refused")
 // errPathUnverified is a refusal without a failed edge: the partition of an ancestor has not granted its copy in time.
 var errPathUnverified = fmt.Errorf("%w, because the partition of an ancestor directory has not confirmed it", errPathRefused)
 
+// errSearchDenied is a refusal of the caller. The hints are current, and other users of the client may depend on them.
+var errSearchDenied = fmt.Errorf("%w, because the caller may not search one of its directories", errPathRefused)
+
 // assumedEdges are the hints that a call has used since its last request.
 type assumedEdges struct {
 	encoded []byte
@@ -61,6 +64,8 @@ func (o *operation) runWithHints(call func() error) error {
 		hasUncheckedEdges := o.endHints()
 		if hasUncheckedEdges {
 			refusalCount, err = maxRefusalCount, nil // The call has ended without a request, as for ELOOP.
+		} else if errors.Is(err, errSearchDenied) {
+			refusalCount = maxRefusalCount
 		} else if !errors.Is(err, errPathRefused) {
 			return err
 		}
@@ -188,6 +193,9 @@ func (o *operation) checkEdgeResponse(x *exchange) error {
 	case response.Status != pb.Status_STATUS_PATH_REFUSED:
 		return nil
 	}
+	if response.IsSearchDenied {
+		return errSearchDenied
+	}
 	if !o.dropFailedHint(x) && response.FailedEdge != 0 {
 		return errPathUnverified
 	}
@@ -195,7 +203,7 @@ func (o *operation) checkEdgeResponse(x *exchange) error {
 }
 
 func (o *operation) dropFailedHint(x *exchange) (hasDropped bool) {
-	return o.dropHints(x, func(index int, _ edge.Edge) bool { return index == int(x.response.FailedEdge)-1 })
+	return !x.response.IsSearchDenied && o.dropHints(x, func(index int, _ edge.Edge) bool { return index == int(x.response.FailedEdge)-1 })
 }
 
 // dropHintsToPartition drops the hints that have led x to its partition, which a stale one must not tie the path to. It keeps

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 const requestDelay = 40 * time.Millisecond
@@ -301,6 +302,14 @@ func TestReadlinkSucceedsBesideReplacements(t *testing.T) {
 		target, err := reader.Readlink(t.Context(), "latest")
 		require.NoError(t, err)
 		require.Equal(t, "/target", target)
+	})
+}
+
+func TestKnownBugReplacementsStarveDistantMutation(t *testing.T) {
+	runBesideLinkReplacements(t, true, func(t *testing.T, distant user) {
+		_, err := distant.LsetAttr(t.Context(), "latest", client.AttributeChange{Fields: client.FieldUID, UID: 1000})
+		knownbug.ExpectFailure(t, "replacements-starve-distant-reader", err)
+		require.True(t, err == nil || errors.Is(err, client.ErrUnavailable), err)
 	})
 }
 

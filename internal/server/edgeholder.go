@@ -201,7 +201,7 @@ func (e *exchange) serveEdges(ctx context.Context) (err error) {
 	if request.Registration != nil {
 		reply.Grants, err = e.replica.grantEdges(ctx, request.Registration)
 	} else {
-		reply.IsKept = e.replica.holder.dropCopies(request.Revocation)
+		reply.IsKept = e.replica.holder.dropCopies(request.Revocation, e.server.clock.Now())
 		// Without the barrier, a deposed leader could acknowledge for a successor that has copies.
 		err = e.replica.group.WaitReadBarrier(ctx)
 	}
@@ -209,7 +209,7 @@ func (e *exchange) serveEdges(ctx context.Context) (err error) {
 	return err
 }
 
-func (h *edgeHolder) dropCopies(revocation *pb.EdgeRevocation) (isKept []bool) {
+func (h *edgeHolder) dropCopies(revocation *pb.EdgeRevocation, now time.Duration) (isKept []bool) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.epoch.Store(lastCopyEpoch.Add(1)) // The next check of each path also marks its copies as used again.
@@ -218,7 +218,7 @@ func (h *edgeHolder) dropCopies(revocation *pb.EdgeRevocation) (isKept []bool) {
 	}
 	for _, record := range revocation.GetRecords() {
 		if key := (edge.Key{Parent: record.Parent, Name: string(record.Name)}); revocation.KeepsUsed {
-			isKept = append(isKept, h.copies.DropUnused(key))
+			isKept = append(isKept, h.copies.DropUnused(key, now))
 		} else {
 			h.copies.Drop(key)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/mulberry-render-works/rangefs/internal/metadata/edge"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -24,10 +25,14 @@ const (
 	// maxUnprobedHolders is the most holders whose copies a change revokes before it knows that all of them answer.
 	maxUnprobedHolders = 8
 	maxParallelHolders = 1024
-	// sweepInterval is the time between two revocations of unused copies, and so the least time that a copy stays.
-	sweepInterval   = time.Minute
-	flushRetryDelay = time.Second
-	sweepTimeout    = 10 * time.Second
+	// sweepInterval is the longest time between two revocations of unused copies. One notices the last use, and one follows
+	// edge.MinIdleDuration after that, so a record ends within two minutes.
+	sweepInterval = 25 * time.Second
+	// legacySweepInterval applies below cluster version 4, where a holder may drop a copy at its second sweep. It exceeds
+	// edge.MinIdleDuration by the jitter of the messages.
+	legacySweepInterval = edge.MinIdleDuration + time.Second
+	flushRetryDelay     = time.Second
+	sweepTimeout        = 10 * time.Second
 )
 
 // recordsByHolder maps partition ids to their records.
@@ -204,15 +209,18 @@ func (r *replica) maintainEdges(now time.Duration) {
 	g := &r.grantor
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if now > g.nextSweepTime+sweepInterval { // The partition had no records, or another leader.
-		g.nextSweepTime = now + sweepInterval
+	interval := sweepInterval // A new leader's first sweep is due at once, since its predecessor's may be that old.
+	if r.server.node.GetClusterVersion() < schema.Version4 {
+		if interval = legacySweepInterval; now > g.nextSweepTime+interval { // The partition had no records, or another leader.
+			g.nextSweepTime = now + interval
+		}
 	}
 	if g.isMaintaining || now < g.nextSweepTime && !r.needsEdgeFlush(r.countRecoveries()) || r.server.node.GetClusterVersion() < schema.Version3 {
 		return
 	}
 	isSweepDue := now >= g.nextSweepTime
 	if isSweepDue {
-		g.nextSweepTime = now + sweepInterval
+		g.nextSweepTime = now + interval
 	}
 	g.isMaintaining = r.server.tasks.trySpawn(func(ctx context.Context) {
 		ctx, cancel := context.WithTimeout(ctx, sweepTimeout)

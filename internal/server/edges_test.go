@@ -18,6 +18,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/metadata/edge"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
@@ -591,6 +592,61 @@ func TestUnusedRecordsAreReleased(t *testing.T) {
 		time.Sleep(2*time.Minute + time.Second)
 		f.killFollowers(f.holder)
 		require.NoError(t, f.admin.Rename(f.ctx, "/top", "/moved"))
+	})
+}
+
+func TestUnusedRecordsAreReleasedAcrossChangesOfTheLeader(t *testing.T) {
+	runWithEdges(t, func(t *testing.T, f *edgeFixture) {
+		f.openWarm(client.Config{})
+		deadline := time.Now().Add(2 * time.Minute)
+		for range 5 {
+			time.Sleep(20 * time.Second)
+			leader := f.cluster.GetNode(f.getPartition(inode.Root).LeaderName)
+			require.NoError(t, leader.Stop())
+			leader.Start()
+		}
+		time.Sleep(time.Until(deadline))
+		f.killFollowers(f.holder)
+		require.NoError(t, f.admin.Rename(f.ctx, "/top", "/moved"))
+	})
+}
+
+func TestCopyOutlivesItsLastUseByAMinute(t *testing.T) {
+	runWithEdges(t, func(t *testing.T, f *edgeFixture) {
+		reader := f.openWarm(client.Config{Timeout: time.Second})
+		time.Sleep(59 * time.Second)
+		f.killFollowers(f.grantor)
+		f.check(reader.Stat(f.ctx, "/top/middle/leaf/file"))
+	})
+}
+
+func TestDeniedCallKeepsThePathOfOtherUsers(t *testing.T) {
+	runWithEdges(t, func(t *testing.T, f *edgeFixture) {
+		require.NoError(t, f.admin.Chmod(f.ctx, "/top", 0o700))
+		owner := f.openWarm(client.Config{Timeout: 3 * time.Second})
+		other := owner.WithCredentials(client.Credentials{UID: 1000, GID: 1000})
+		for _, expected := range []error{syscall.EACCES, client.ErrUnavailable} {
+			require.ErrorIs(t, getError(other.Stat(f.ctx, "/top/middle/leaf/file")), expected)
+			require.ErrorIs(t, getError(other.Create(f.ctx, "/top/middle/leaf/denied", 0o644)), expected)
+			require.ErrorIs(t, other.UnlinkBatch(f.ctx, inode.Root, []string{"top/middle/leaf/file", "top/middle/leaf/absent"})[0], expected)
+			f.check(owner.Stat(f.ctx, "/top/middle/leaf/file"))
+			f.killFollowers(f.grantor)
+		}
+	})
+}
+
+func TestKnownBugStaleHintTiesMutationToSilentPartition(t *testing.T) {
+	runWithEdges(t, func(t *testing.T, f *edgeFixture) {
+		writer := f.openWarm(client.Config{Timeout: 5 * time.Second})
+		require.NoError(t, f.admin.Rename(f.ctx, "/top/middle/leaf", "/former"))
+		f.check(f.admin.Symlink(f.ctx, ".", "/top/middle/leaf"))
+		for _, name := range listServers(f.holder.info) {
+			f.cluster.Network.Isolate(name)
+		}
+		_, err := writer.Create(f.ctx, "/top/middle/leaf/file", 0o644)
+		knownbug.RequireFailure(t, "stale-hint-ties-mutation-to-silent-partition", err)
+		require.ErrorIs(t, err, client.ErrUnknownOutcome)
+		f.check(writer.Create(f.ctx, "/top/middle/leaf/file", 0o644))
 	})
 }
 

@@ -44,6 +44,8 @@ type pathCheck struct {
 	// failedEdge is one more than the index of the edge that is refused or pending, or zero. It is past the last edge if the
 	// wait for a registration has ended first.
 	failedEdge int
+	// isSearchDenied means that the refused edge is current.
+	isSearchDenied bool
 	// missingEdges has bit i set if edge i lacks a usable copy. It is zero if a registration would not end the wait.
 	missingEdges uint64
 	// permissions is as in edge.VerifiedPath. It may be empty unless the request asks for it.
@@ -73,6 +75,7 @@ func (p *pathCheck) fillResponse(response *pb.Response, includesPermissions bool
 	}
 	if p.term != 0 || p.isChecked {
 		response.EdgesChecked, response.FailedEdge = true, uint32(p.failedEdge)
+		response.IsSearchDenied = p.isSearchDenied
 	}
 }
 
@@ -141,6 +144,7 @@ func (e *exchange) checkEdges() partition.Disposition {
 		// A denial is a refusal too, so that the client gets EACCES from a lookup, in the order of its walk.
 		if parent.Mode |= syscall.S_IFDIR; !isCurrent || !parent.Permits(&e.credentials, inode.PermissionExecute) {
 			path.setFailure(pathRefused, index)
+			path.isSearchDenied = isCurrent
 			break
 		}
 		path.permissions = edge.AppendPermissions(path.permissions, &parent)

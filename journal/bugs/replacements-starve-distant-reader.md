@@ -29,6 +29,9 @@ a removal that was decided before the call began.
 A mutation cannot apply to a past instant, so it still ends with `ErrUnavailable`. So does a read of an inode that survives, or one with its contents,
 which the history lacks. docs/limits.md states that.
 
+Reporting success for a mutation of an inode that was deleted during the call was considered, since no later read by path can tell. It was not built: the trash,
+a snapshot or an open descriptor would show the inode without the confirmed change. The remaining fix is a transaction that checks the dentry and changes the inode, with a new step for each kind of mutation.
+
 ## Test
 
-`TestReplacementsOfARemoteSymlinkDoNotStarveADistantReader`, formerly `TestKnownBugReplacementsStarveDistantReader`.
+`TestReplacementsOfARemoteSymlinkDoNotStarveADistantReader`, formerly `TestKnownBugReplacementsStarveDistantReader`. `TestKnownBugReplacementsStarveDistantMutation` shows the mutation.

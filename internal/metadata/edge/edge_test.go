@@ -61,10 +61,11 @@ func TestGrantFillsOnlyThePendingCopyThatRequestedIt(t *testing.T) {
 func TestTableDropsUnusedAndFlushedCopiesAndIsBounded(t *testing.T) {
 	var table Table
 	used, other := table.AddPending(Edge{Parent: 1, Name: []byte("a")}, 8, nil), table.AddPending(Edge{Parent: 2, Name: []byte("a")}, 9, nil)
-	require.True(t, table.DropUnused(used.Key))
+	require.True(t, table.DropUnused(used.Key, 0))
 	used.MarkUsed()
-	require.True(t, table.DropUnused(used.Key))
-	require.False(t, table.DropUnused(used.Key))
+	require.True(t, table.DropUnused(used.Key, MinIdleDuration))
+	require.True(t, table.DropUnused(used.Key, 2*MinIdleDuration-1))
+	require.False(t, table.DropUnused(used.Key, 2*MinIdleDuration))
 	table.DropGrantor(8)
 	require.Equal(t, map[Key]*Copy{other.Key: other}, table.copies)
 	table.DropGrantor(9)

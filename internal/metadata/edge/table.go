@@ -3,6 +3,7 @@ package edge
 import (
 	"maps"
 	"sync/atomic"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
@@ -27,6 +28,8 @@ type Copy struct {
 	Grant *pb.EdgeGrant
 
 	isUsed atomic.Bool
+	// idleSince is the time of the last DropUnused that found isUsed set.
+	idleSince time.Duration
 }
 
 // IsGranted reports whether the grantor has recorded the copy.
@@ -81,10 +84,18 @@ func (t *Table) Drop(key Key) {
 	}
 }
 
-// DropUnused is Drop, unless the copy was used after the previous call.
-func (t *Table) DropUnused(key Key) (isKept bool) {
-	if found := t.copies[key]; found != nil && found.isUsed.Swap(false) {
-		return true
+// MinIdleDuration is the least time for which a copy outlives its last use.
+const MinIdleDuration = time.Minute
+
+// DropUnused is Drop if the earlier calls show that the copy has been unused for MinIdleDuration. now is a monotonic time.
+func (t *Table) DropUnused(key Key, now time.Duration) (isKept bool) {
+	if found := t.copies[key]; found != nil {
+		if found.isUsed.Swap(false) {
+			found.idleSince = now
+		}
+		if now-found.idleSince < MinIdleDuration {
+			return true
+		}
 	}
 	t.Drop(key)
 	return false
