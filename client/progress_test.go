@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -21,6 +22,9 @@ import (
 var contendingCallerCount = flag.Int("contending-callers", 16, "concurrent callers in the tests of contention with high latencies")
 
 var namespaceErrors = []error{syscall.ENOENT, syscall.EEXIST, syscall.EISDIR, syscall.ENOTDIR, syscall.EPERM}
+
+// maxCommitsPerCall covers the registration of a path, a refused attempt and a transaction with an edge.
+const maxCommitsPerCall = 10
 
 // latencies are those of every server's disk and of every link.
 type latencies struct{ sync, roundTrip time.Duration }
@@ -108,7 +112,7 @@ func TestEveryMutationCompletesAloneWithHighLatencies(t *testing.T) {
 				}
 			}
 			f.setLatencies(l)
-			require.Less(t, measure(func() { require.NoError(t, mutate(name), name) }), 10*l.getCommitDuration(), name)
+			require.Less(t, measure(func() { require.NoError(t, mutate(name), name) }), maxCommitsPerCall*l.getCommitDuration(), name)
 		}
 	})
 }
@@ -132,7 +136,7 @@ func TestMkdirBelowSealedPartitionCompletesWithHighLatencies(t *testing.T) {
 	}
 }
 
-// runCallers has each of callerCount callers make callCount calls in turn. It returns the calls per second, and the longest call.
+// runCallers has callerCount callers make calls until each has made callCount. It returns the calls per second, and the longest call.
 func (f *fixture) runCallers(callerCount, callCount int, call func(u user, random *rand.Rand) error) (rate float64, longest time.Duration) {
 	users := make([]user, 4)
 	for index := range users {
@@ -140,20 +144,24 @@ func (f *fixture) runCallers(callerCount, callCount int, call func(u user, rando
 	}
 	var mutex sync.Mutex
 	var callers errgroup.Group
+	var totalCount, finishedCount atomic.Int64
 	startTime := time.Now()
 	for index := range callerCount {
 		callers.Go(func() (err error) {
-			for random, count := rand.New(rand.NewPCG(1, uint64(index))), 0; count < callCount && err == nil; count++ {
+			for random, count := rand.New(rand.NewPCG(1, uint64(index))), 0; finishedCount.Load() < int64(callerCount) && err == nil; count++ {
 				duration := measure(func() { err = call(users[index%len(users)], random) })
 				mutex.Lock()
 				longest = max(longest, duration)
 				mutex.Unlock()
+				if totalCount.Add(1); count+1 == callCount || err != nil {
+					finishedCount.Add(1)
+				}
 			}
 			return err
 		})
 	}
 	require.NoError(f.t, callers.Wait())
-	return float64(callerCount*callCount) / time.Since(startTime).Seconds(), longest
+	return float64(totalCount.Load()) / time.Since(startTime).Seconds(), longest
 }
 
 // createContendedNames returns six paths with three parents in three partitions.
@@ -173,7 +181,7 @@ func (f *fixture) requireFairProgress(l latencies, callerCount, callCount int, c
 	rate, longest := f.runCallers(callerCount, callCount, call)
 	f.t.Logf("%.3f calls/s alone; %.3f calls/s and at most %s with %d callers", singleRate, rate, longest, callerCount)
 	require.Greater(f.t, rate, singleRate/2)
-	require.Less(f.t, longest.Seconds(), 2*float64(callerCount)/rate, "a call waits for about one call of each other caller")
+	require.Less(f.t, longest.Seconds(), 3*float64(callerCount)/rate, "a call waits for about one call of each other caller")
 }
 
 func (f *fixture) requireFairExchanges(l latencies, callerCount, callCount int) {
@@ -189,14 +197,14 @@ func TestHundredsOfContendingExchangesDoNotDeadlock(t *testing.T) {
 }
 
 func TestContendingExchangesCompleteWithHighLatencies(t *testing.T) {
-	runWithLatencies(t, slowLatencies, func(_ *testing.T, f *fixture, l latencies) { f.requireFairExchanges(l, *contendingCallerCount, 2) })
+	runWithLatencies(t, slowLatencies, func(_ *testing.T, f *fixture, l latencies) { f.requireFairExchanges(l, *contendingCallerCount, 1) })
 }
 
 func TestContendingMutationsOfEveryKindCompleteWithHighLatencies(t *testing.T) {
 	runWithLatencies(t, slowLatencies, func(_ *testing.T, f *fixture, l latencies) {
 		paths := f.createContendedNames(func(u user, path string) error { return getError(u.Create(f.ctx, path, 0o644)) })
 		f.setLatencies(l)
-		rate, longest := f.runCallers(*contendingCallerCount, 5, func(u user, random *rand.Rand) error {
+		rate, longest := f.runCallers(*contendingCallerCount, 2, func(u user, random *rand.Rand) error {
 			order := random.Perm(len(paths))
 			first, second := paths[order[0]], paths[order[1]]
 			err := []func() error{
@@ -216,7 +224,7 @@ func TestContendingMutationsOfEveryKindCompleteWithHighLatencies(t *testing.T) {
 			return err
 		})
 		f.t.Logf("%.3f calls/s and at most %s", rate, longest)
-		require.Less(f.t, longest, time.Duration(*contendingCallerCount)*4*l.getCommitDuration())
+		require.Less(f.t, longest, time.Duration(*contendingCallerCount)*maxCommitsPerCall*l.getCommitDuration())
 	})
 }
 

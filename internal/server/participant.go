@@ -25,10 +25,7 @@ func (s *server) handleTransaction(conn *rpc.ServerConn, requestID uint64, paylo
 	case request.GetPrepare() != nil:
 		e.serveBlocking((*exchange).servePrepare)
 	case request.GetClaim().GetPrepare() != nil:
-		e.serveBlocking(func(e *exchange, ctx context.Context) error {
-			e.setDisposition(e.replica.executor.ClaimKeys(ctx, request.Claim))
-			return nil
-		})
+		e.serveBlocking((*exchange).serveClaim)
 	case request.GetResolve() != nil:
 		e.proposeAsParticipant(nil, &pb.PartitionCommand{Resolve: request.Resolve})
 	case request.GetReadIndex() != nil:
@@ -117,6 +114,20 @@ func (e *exchange) servePrepare(ctx context.Context) error {
 	outcome, err := e.replica.executor.Prepare(ctx, request)
 	e.setParticipantOutcome(&outcome, isResolved)
 	return err
+}
+
+// serveClaim answers the fetches of the request once its transaction has its turn.
+func (e *exchange) serveClaim(ctx context.Context) error {
+	request := e.request.Transaction
+	disposition := e.replica.executor.ClaimKeys(ctx, request.Claim)
+	if e.setDisposition(disposition); disposition != partition.Done || len(request.Fetches) == 0 {
+		return nil
+	}
+	if err := e.replica.group.WaitReadBarrier(ctx); err != nil {
+		return err
+	}
+	e.fetchKeys(request.Fetches)
+	return nil
 }
 
 // setParticipantOutcome sets the response to a prepare or a resolve.

@@ -31,14 +31,8 @@ func (x *Executor) claimRemoteKeys(ctx context.Context, p *plan, deadline time.T
 			p.hasRemoteTurn = true
 			break
 		}
-		failures, stallTimeout := make([]error, len(p.shares)), x.getStallPolicy().timeout
-		runInParallel(len(p.shares), func(index int) {
-			remote := p.shares[index]
-			// Any other refusal, such as that of an earlier release, is left to the prepare.
-			if response, err := x.call(ctx, remote.partitionID, x.buildClaim(p.priority, remote.steps, stallTimeout)); response == nil || errors.Is(err, errConflict) {
-				failures[index] = err
-			}
-		})
+		failures, reads := make([]error, len(p.shares)), make([]prefetchedReads, len(p.shares))
+		runInParallel(len(p.shares), func(index int) { reads[index], failures[index] = x.sendClaim(ctx, p, p.shares[index]) })
 		for _, remote := range p.shares {
 			if !slices.Contains(p.claimedPartitions, remote.partitionID) {
 				p.claimedPartitions = append(p.claimedPartitions, remote.partitionID)
@@ -47,11 +41,33 @@ func (x *Executor) claimRemoteKeys(ctx context.Context, p *plan, deadline time.T
 		if index := slices.IndexFunc(failures, func(err error) bool { return err != nil && !errors.Is(err, errConflict) }); index >= 0 {
 			return failures[index]
 		}
-		if p.hasRemoteTurn = errors.Join(failures...) == nil; !p.hasRemoteTurn && !time.Now().Before(deadline) {
+		if p.hasRemoteTurn = errors.Join(failures...) == nil; p.hasRemoteTurn {
+			for _, read := range reads {
+				p.prefetched = prefetchedReads{append(p.prefetched.keys, read.keys...), append(p.prefetched.results, read.results...)}
+			}
+		} else if !time.Now().Before(deadline) {
 			return errContended
 		}
 	}
 	return nil
+}
+
+// sendClaim also repeats the last plan's reads of that participant, which the next plan mostly needs again.
+func (x *Executor) sendClaim(ctx context.Context, p *plan, remote *share) (prefetchedReads, error) {
+	request := x.buildClaim(p.priority, remote.steps, x.getStallPolicy().timeout)
+	for _, read := range p.remoteReads.keys {
+		if x.peers.FindOwner(read.Parent) == remote.partitionID {
+			request.Fetches = append(request.Fetches, read)
+		}
+	}
+	switch response, err := x.call(ctx, remote.partitionID, request); {
+	case response == nil || errors.Is(err, errConflict):
+		return prefetchedReads{}, err
+	case err != nil || len(response.Fetched) != len(request.Fetches):
+		return prefetchedReads{}, nil // Any other refusal, such as that of an earlier release, is left to the prepare.
+	default:
+		return prefetchedReads{request.Fetches, response.Fetched}, nil
+	}
 }
 
 func (x *Executor) buildClaim(claimant priority, steps []*pb.Step, duration time.Duration) *pb.TransactionRequest {

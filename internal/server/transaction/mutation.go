@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -49,7 +50,7 @@ func (x *Executor) Submit(mutation *Mutation) (isDirect bool) {
 	mutation.submissionCount++
 	switch {
 	case mutation.submissionCount > maxSubmissions || mutation.Command.Mutation.RepairsSurplusName || x.isContended(mutation.Command.Mutation):
-	case x.queues.isRetained(getMutationID(mutation.Command.Session)):
+	case x.queues.isRetained(x.findTicketID(mutation)):
 	case p.isLocal:
 		var leases revocation
 		if mutation.submissionCount == 1 && leases.revoke(getCanceledContext(), x.replica, p.changedKeys) == nil {
@@ -102,8 +103,9 @@ func (x *Executor) runAlone(p *plan, cause error) {
 	if x.joinJob(p.Mutation) {
 		return
 	}
-	p.ticket = x.queues.takeTicket(getMutationID(p.Command.Session), p.priority)
-	p.ticket.deadline = time.Now().Add(x.getWaitTimeout() / 2)
+	p.ticket = x.queues.takeTicket(x.findTicketID(p.Mutation), p.priority)
+	p.ticket.id = getMutationID(p.Command.Session)
+	p.ticket.deadline = time.Now().Add(x.getWaitTimeout()) // It covers the client's backoff, so the next request follows at once.
 	p.priority = p.ticket.priority
 	p.ticket.arrivalIndex = cmp.Or(p.ticket.arrivalIndex, p.Command.Mutation.ArrivalIndex)
 	p.Command.Mutation.ArrivalIndex = p.ticket.arrivalIndex
@@ -118,7 +120,13 @@ func (x *Executor) runAlone(p *plan, cause error) {
 		if !errors.Is(err, errContended) && !isConflict(err) {
 			x.releaseRemoteKeys(p)
 		}
-		if x.queues.returnTicket(p.ticket, errors.Is(err, ErrRetry)); err != nil {
+		isRetried := errors.Is(err, ErrRetry)
+		if err == nil && outcome.Result.IsIndirect && p.Command.Mutation.TargetParent != 0 {
+			isRetried, p.ticket.id, p.ticket.arrivalIndex = true, getLinkID(&p.Command), 0
+			x.queues.claim(p.ticket, nil, false)
+		}
+		p.ticket.retention = 2 * x.estimateDuration() // The next request may wait for an intent on its path.
+		if x.queues.returnTicket(p.ticket, isRetried); err != nil {
 			x.failJobs(err, p)
 		} else {
 			x.completeJobs([]*plan{p}, func(*plan) partition.Outcome { return outcome })
@@ -128,6 +136,21 @@ func (x *Executor) runAlone(p *plan, cause error) {
 		x.queues.returnTicket(p.ticket, true)
 		x.failJobs(multiraft.ErrOverloaded, p)
 	}
+}
+
+// getLinkID identifies a link whose source has been replaced. The client repeats it with another sequence and inode.
+func getLinkID(command *pb.PartitionCommand) operationID {
+	link := command.Mutation
+	return operationID{command.Session.ClientId, maphash.Comparable(nameSeed, [...]key{getDentryKey(link.Inode, link.Name), getDentryKey(link.TargetParent, link.TargetName)})}
+}
+
+// findTicketID returns the id under which an earlier request of mutation may have left its ticket.
+func (x *Executor) findTicketID(mutation *Mutation) operationID {
+	id := getMutationID(mutation.Command.Session)
+	if mutation.Command.Mutation.TargetParent != 0 && !x.queues.isRetained(id) {
+		return getLinkID(&mutation.Command)
+	}
+	return id
 }
 
 // claimKeys makes younger operations on the keys of a mutation wait for it. Only a lock can stop a local mutation, so that

@@ -85,6 +85,8 @@ type ticket struct {
 	isSerial bool
 	// awaitsRunner is set for a pb.KeyClaim, which waits for that attempt too, but starts none.
 	awaitsRunner bool
+	// retention, if longer, replaces ticketRetention.
+	retention time.Duration
 	retainedState
 }
 
@@ -182,7 +184,7 @@ func (t *queueTable) returnTicket(returned *ticket, isRetried bool) {
 		duration = maxTurnWait + returned.stallTimeout
 	}
 	t.expireClaim(returned, duration)
-	time.AfterFunc(max(ticketRetention, duration), func() {
+	time.AfterFunc(max(ticketRetention, duration, returned.retention), func() {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		if t.retained[returned.id] == returned {
