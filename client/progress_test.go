@@ -231,7 +231,7 @@ func TestContendingMutationsOfEveryKindCompleteWithHighLatencies(t *testing.T) {
 // The reads of the ancestors outlast two of the client's requests.
 func TestMoveBelowManyAncestorsCompletesOnSlowNetwork(t *testing.T) {
 	runWithLatencies(t, slowLatencies[3:], func(t *testing.T, f *fixture, l latencies) {
-		u, deepest := f.open(client.Config{Timeout: time.Minute}), uint64(client.RootInode)
+		u, deepest := f.open(client.Config{Timeout: time.Minute}), client.RootInode
 		for range 400 {
 			deepest = f.check(u.MkdirAt(f.ctx, deepest, "d", 0o755)).Inode
 		}

@@ -15,6 +15,7 @@ for older claims while its transaction held intents and its coordinator's turn, 
 - **Wait-die.** A prepare is refused at once behind an older claim. The mutation then ends its attempt, and waits with `KeyClaim` in the queues of all its
   participants, holding nothing but claims. Claims delay only younger operations, and attempts wait only for commits and for younger intents.
 - **Waits for others are measured in transactions**: the estimate is the last transaction, or twice the last commit.
+- A link whose source was replaced during its wait keeps its age for the next sequence. Without that, links took up to 119 commits among 16 callers, and with it 40.
 - The first prepare that allocates an inode keeps the short timeout, since another partition may be faster. The second gets the full one.
 - A client whose timeout is long renews its session every 20 s while a mutation waits. With syncs of 3 s, 16 callers otherwise got an unknown outcome.
 
@@ -33,14 +34,18 @@ Exchanges of six directories in three partitions, in virtual time, in calls per 
 
 | Sync | Round trip | Callers | One caller | Before | After |
 |---|---|---|---|---|---|
-| 1 ms | 1 ms | 700 | 60 to 67 | 12, longest call 76 s | 51, longest call 15 s |
-| 1 ms | 50 ms | 16 | 1.4 to 1.6 | 1.7 | 1.0 |
-| 300 ms | 1 ms | 16 | 0.49 | failed | 0.75 |
-| 1 s | 1 ms | 16 | 0.16 | failed | 0.24 |
+| 1 ms | 1 ms | 700 | 58 to 67 | 12, longest call 76 s | 51 to 62, longest call 17 s |
+| 1 ms | 50 ms | 16 | 1.5 to 1.8 | 1.7 | 1.1 to 1.6 |
+| 300 ms | 1 ms | 16 | 0.5 to 0.6 | failed | 0.7 to 0.8 |
+| 1 s | 1 ms | 16 | 0.14 to 0.20 | failed | 0.19 to 0.24 |
+| 3 s | 1 ms | 16 | 0.03 to 0.05 | failed | 0.06 to 0.08 |
+
+Two later steps gave a part of the first row. A waiting request now stays for 700 ms instead of 350 ms, which covers the client's backoff, so the
+head of a queue is never absent: from 41 to 46. A claim returns the plan's reads again: from 46 to 57.
 
 ## Cost
 
-- A contended transaction with several participants takes one more round trip, and reads twice. That is the loss in the second row.
+- A contended transaction with several participants takes one more request to each. That is the loss in the second row.
 - A mutation that needs a partition without a leader gets its first refusal after the router's 1 to 3 s, instead of 700 ms. A client with a shorter timeout
   then reports an unknown outcome.
 - A mutation that is not direct takes one map entry. The direct path is unchanged.

@@ -308,6 +308,9 @@ func (t *queueTable) waitForTurn(ctx context.Context, waiter *ticket, keys []key
 	t.mutex.Lock()
 	lastSerial := t.lastSerial
 	t.mutex.Unlock()
+	if waiter.awaitsRunner { // Each of its requests would otherwise yield to further reads.
+		lastSerial = waiter.priority.serial
+	}
 	for {
 		if waiter.waitStart.IsZero() {
 			waiter.waitStart = time.Now()

@@ -84,6 +84,17 @@ func TestPrepareYieldsOnlyToEarlierReads(t *testing.T) {
 	})
 }
 
+func TestRepeatedClaimYieldsOnlyToReadsBeforeItsFirstRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var table queueTable
+		table.returnTicket(table.takeTicket(operationID{2, 1}, priority{}), true)
+		table.claim(table.takeTicket(operationID{}, priority{}), []key{{inode: 1}}, true)
+		claimant := table.takeTicket(operationID{2, 1}, priority{})
+		claimant.awaitsRunner = true
+		require.True(t, table.waitForTurn(getCanceledContext(), claimant, []key{{inode: 1, delaysOnlyPrepares: true}}, stallPolicy{minStallTimeout, true}))
+	})
+}
+
 // The waiters arrive from the youngest to the oldest, and each attempt outlasts the stall timeout.
 func TestAttemptsOnOneKeyDoNotStartTogether(t *testing.T) {
 	for releasesAll, expectedCounts := range map[bool][]int32{false: {1, 2}, true: {1, 10}} {
