@@ -69,11 +69,32 @@ func finishParticipation(set *proposalSet) (hasResponse bool) {
 		e.fail(last.err)
 		return false
 	}
-	if e.request.Transaction.Prepare != nil {
-		e.replica.executor.FinishPrepare(e.request.Transaction, &last.outcome)
+	request, outcome := e.request.Transaction, &last.outcome
+	isEarlierResolved := first != last && first.err == nil && first.outcome.Disposition == partition.Done
+	if !outcome.IsFrozen {
+		e.finishStep(outcome, isEarlierResolved)
+		return true
 	}
-	e.setParticipantOutcome(&last.outcome, first != last && first.err == nil && first.outcome.Disposition == partition.Done)
-	return true
+	command := &pb.PartitionCommand{Prepare: request.Prepare}
+	if request.Prepare == nil {
+		command.Resolve = request.Resolve
+	}
+	e.serveBlocking(func(e *exchange, ctx context.Context) error {
+		outcome, err := e.replica.executor.ResumeAfterFreeze(ctx, command, *outcome)
+		if err == nil {
+			e.finishStep(&outcome, isEarlierResolved)
+		}
+		return err
+	})
+	return false
+}
+
+// finishStep takes the outcome of a direct prepare or of a resolve.
+func (e *exchange) finishStep(outcome *partition.Outcome, isEarlierResolved bool) {
+	if e.request.Transaction.Prepare != nil {
+		e.replica.executor.FinishPrepare(e.request.Transaction, outcome)
+	}
+	e.setParticipantOutcome(outcome, isEarlierResolved)
 }
 
 // handleBlocking serves a request of a peer or an administrator on its own goroutine.

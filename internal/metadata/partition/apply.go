@@ -65,6 +65,8 @@ type Outcome struct {
 	IsCommitted bool
 	// IsFreezeStart reports that the command froze the partition, whose replicas now keep a snapshot.
 	IsFreezeStart bool
+	// IsFrozen reports that a freeze is the reason for Locked.
+	IsFrozen bool
 	// IntentIndex is the log index of an intent or of a freeze.
 	IntentIndex uint64
 	LeaseKeys   []*pb.LeaseKey
@@ -132,7 +134,7 @@ func (a *Applier) applyDecoded(p *Partition, entry Entry) (outcome Outcome, err 
 
 func (a *Applier) applyUnlessFrozen(p *Partition, entry Entry) (outcome Outcome, err error) {
 	if p.isFrozen(entry) {
-		return Outcome{Disposition: Locked}, nil
+		return Outcome{Disposition: Locked, IsFrozen: true}, nil
 	}
 	switch command := &a.command; command.Kind {
 	case pb.CommandKind_COMMAND_KIND_MUTATION:

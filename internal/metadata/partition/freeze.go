@@ -18,10 +18,23 @@ const (
 // isFrozen reports whether entry falls within a freeze, and ends one that has timed out. A wall clock that
 // jumps in either direction can only end it early.
 func (p *Partition) isFrozen(entry Entry) bool {
-	if p.freeze != nil && time.Duration(entry.Time-p.freezeTime).Abs() > max(MaxFreezeDuration, time.Duration(p.freeze.DurationNanoseconds)) {
+	if p.freeze != nil && time.Duration(entry.Time-p.freezeTime).Abs() > p.getFreezeDuration() {
 		p.freeze = nil
 	}
 	return p.freeze != nil
+}
+
+// GetRemainingFreeze returns for how long an entry with the time now, or a later one, would fall within the freeze.
+func (p *Partition) GetRemainingFreeze(now int64) time.Duration {
+	elapsed := time.Duration(now - p.freezeTime)
+	if p.freeze == nil || elapsed.Abs() > p.getFreezeDuration() {
+		return 0
+	}
+	return p.getFreezeDuration() - max(elapsed, 0) + 1
+}
+
+func (p *Partition) getFreezeDuration() time.Duration {
+	return max(MaxFreezeDuration, time.Duration(p.freeze.DurationNanoseconds))
 }
 
 // applyFreeze starts or ends a freeze. An end that succeeds proves that nothing changed since the start.

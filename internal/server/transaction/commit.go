@@ -239,6 +239,9 @@ func (t *transaction) buildDecision(key partition.TransactionKey, participants [
 // them and commits again. They may be locked by this transaction's intents, and all would otherwise abort each time.
 func (t *transaction) commitDecision(ctx context.Context, command *pb.PartitionCommand, startTime time.Time) (partition.Outcome, error) {
 	outcome, err := t.revocation.commit(t.Executor, command)
+	if err == nil {
+		outcome, err = t.repeatAfterFreeze(ctx, command, outcome)
+	}
 	if err != nil || outcome.Disposition != partition.Locked {
 		return outcome, err
 	}

@@ -44,7 +44,11 @@ func (x *Executor) Prepare(ctx context.Context, request *pb.TransactionRequest) 
 	if err := revoked.revoke(ctx, x.replica, x.findPrepareKeys(request)); err != nil {
 		return outcome, err
 	}
-	return revoked.commit(x, &pb.PartitionCommand{Prepare: request.Prepare})
+	command := &pb.PartitionCommand{Prepare: request.Prepare}
+	if outcome, err = revoked.commit(x, command); err != nil {
+		return outcome, err
+	}
+	return x.ResumeAfterFreeze(ctx, command, outcome)
 }
 
 // admitPrepare reports whether a prepare has its turn. Only a batch waits for it, since it holds neither an intent nor a turn.
