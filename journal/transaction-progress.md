@@ -15,6 +15,7 @@ for older claims while its transaction held intents and its coordinator's turn, 
 - **Wait-die.** A prepare is refused at once behind an older claim. The mutation then ends its attempt, and waits with `KeyClaim` in the queues of all its
   participants, holding nothing but claims. Claims delay only younger operations, and attempts wait only for commits and for younger intents.
 - **Waits for others are measured in transactions**: the estimate is the last transaction, or twice the last commit.
+- A step that a freeze refuses is repeated after it, and a prepare is repeated for three transactions while its participant has no leader.
 - A link whose source was replaced during its wait keeps its age for the next sequence. Without that, links took up to 119 commits among 16 callers, and with it 40.
 - The first prepare that allocates an inode keeps the short timeout, since another partition may be faster. The second gets the full one.
 - A client whose timeout is long renews its session every 20 s while a mutation waits. With syncs of 3 s, 16 callers otherwise got an unknown outcome.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 )
 
 // A server that is much slower than the others keeps its replicas, and loses its leaders. See journal/slow-servers.md.
@@ -119,7 +120,14 @@ func (c *controller) evacuateLeaders(source *server) {
 				targets = append(targets, s)
 			}
 		}
-		if len(targets) == 0 {
+		// If every commit needs a slow disk, another leader is no faster, and its election takes several slow syncs.
+		hasFastQuorum := multiraft.IsQuorum(p.record.Group, func(voter *pb.GroupMember) bool {
+			// A disk that has become as slow may be marked a heartbeat later.
+			other := &c.servers[voter.StoreId].slowness
+			return other.cause != pb.SlowCause_SLOW_CAUSE_DISK &&
+				time.Duration(other.syncDelay.GetMeanNanoseconds()) < max(time.Duration(source.slowness.syncDelay.GetMeanNanoseconds())/2, minSlowSyncDelay)
+		})
+		if len(targets) == 0 || source.slowness.cause == pb.SlowCause_SLOW_CAUSE_DISK && !hasFastQuorum {
 			continue
 		}
 		getRank := func(s *server) int {

@@ -67,6 +67,25 @@ func TestSlowDiskLosesItsLeadersAndRegainsThem(t *testing.T) {
 	}
 }
 
+func TestSlowDiskKeepsTheLeadersOfASlowMajority(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 5}, func(t *testing.T, c cluster) {
+		_, stopLoad := startSlownessTest(t, c)
+		defer stopLoad()
+		partitions := c.listPartitions("show")
+		index := slices.IndexFunc(partitions, func(p *pb.PartitionInfo) bool { return len(p.Replicas) == 3 })
+		slow := c.GetNode(partitions[index].LeaderName)
+		replicas := partitions[index].Replicas
+		follower := replicas[(slices.IndexFunc(replicas, func(r *pb.ReplicaInfo) bool { return r.ServerName == slow.Name })+1)%3]
+		for _, node := range []*testcluster.Node{slow, c.GetNode(follower.ServerName)} {
+			node.Disk.SetSyncLatency(400 * time.Millisecond)
+			defer node.Disk.SetSyncLatency(0)
+		}
+		time.Sleep(15 * time.Second)
+		require.Equal(t, pb.SlowCause_SLOW_CAUSE_DISK, c.getServerInfo(slow).SlowCause)
+		require.Equal(t, slow.Name, c.listPartitions("show")[index].LeaderName)
+	})
+}
+
 func TestDelaysThatMoveNoLeader(t *testing.T) {
 	setLatencies := func(c cluster, getLatency func(index int) time.Duration) {
 		for index, server := range c.Servers() {

@@ -156,6 +156,7 @@ func (e *exchange) setParticipantOutcome(outcome *partition.Outcome, isEarlierRe
 	e.response.IntentIndex, e.response.Inode = outcome.IntentIndex, outcome.Result.Inode
 	if outcome.Disposition == partition.Locked && e.request.Transaction.Prepare != nil {
 		e.setDisposition(partition.Outdated)
+		e.response.HasMore = outcome.IsFrozen // The coordinator repeats the prepare.
 	} else {
 		e.setDisposition(outcome.Disposition)
 	}

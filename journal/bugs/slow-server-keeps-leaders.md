@@ -8,7 +8,7 @@ A transfer waited 1 s for the leader's entries to apply, and those of a busy lea
 
 ## Fix
 
-That timeout does not run while the transfer waits for the leader's own disk, unless the disk is stalled.
+That timeout does not run while the transfer waits for the leader's own disk, unless the disk is stalled or the other voters lack a faster majority.
 
 ## Test
 

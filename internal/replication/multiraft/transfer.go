@@ -90,8 +90,8 @@ func (g *Group) tickTransfer() {
 	if t == nil {
 		return
 	}
-	if !t.isSent && g.leadership != nil && g.leadership.syncedIndex < g.lastIndex && g.lastIndex > g.appliedIndex && !g.host.isDiskStalled.Load() {
-		return // The wait is for this disk, which is completing its syncs.
+	if !t.isSent && g.leadership != nil && g.leadership.syncedIndex < g.lastIndex && g.lastIndex > g.appliedIndex && !g.host.isDiskStalled.Load() && g.hasFasterQuorum() {
+		return // The wait is for this disk, which is completing its syncs, and which the next leader does not need.
 	}
 	if t.elapsedTicks++; t.elapsedTicks <= transferTimeoutTicks {
 		return

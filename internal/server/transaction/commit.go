@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 )
@@ -18,6 +19,8 @@ const (
 	abortTimeout = 250 * time.Millisecond
 	// decisionWaitFactor bounds the wait of a locked decision, in durations of both phases of its transaction.
 	decisionWaitFactor = 3
+	// electionDurationFactor bounds the wait for the leader of a participant, in the same unit.
+	electionDurationFactor = 3
 )
 
 // transaction is one attempt at one or more mutations, which commit all or none.
@@ -213,9 +216,16 @@ func (t *transaction) sendPrepare(ctx context.Context, key partition.Transaction
 	if slices.ContainsFunc(remote.steps, func(step *pb.Step) bool { return step.Kind == pb.StepKind_STEP_KIND_SET_DENTRY }) {
 		t.inspect(func(state *partition.Partition) { prepare.FreedDentryBytes = state.GetFreedDentryBytes(t.localSteps) })
 	}
-	remote.response, remote.err = t.call(ctx, remote.partitionID, &pb.TransactionRequest{
+	request := &pb.TransactionRequest{
 		Prepare: prepare, EarlierResolve: t.unresolved.getResolve(0), IsBatch: t.isBatch, IsRepair: first.Command.Mutation.RepairsSurplusName,
-	})
+	}
+	// A prepare is idempotent. It is repeated while the participant is frozen, and while it may be holding an election, which
+	// takes a few commits. An abort would discard the intents of the others.
+	for isRepeated := true; isRepeated; {
+		remote.response, remote.err = t.call(ctx, remote.partitionID, request)
+		isElecting := remote.response == nil && time.Since(startTime) < electionDurationFactor*t.estimateDuration()
+		isRepeated = remote.err != nil && (isElecting || remote.response.GetHasMore()) && clock.Sleep(ctx, maxConflictBackoff) == nil
+	}
 	if remote.err == nil {
 		t.lastCommitDuration.Store(int64(time.Since(startTime)))
 	}
