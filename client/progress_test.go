@@ -54,7 +54,7 @@ func runWithLatencies(t *testing.T, list []latencies, test func(t *testing.T, f 
 			runWithCluster(t, testcluster.Config{ServerCount: 4}, client.FileSystemOptions{OpenPartitions: 4}, func(t *testing.T, f *fixture) {
 				u := f.open(client.Config{})
 				for index, partition := range f.listPartitions()[:4] {
-					f.createDirectoryIn(u, fmt.Sprint("/", index), partition.Id)
+					f.createDirectoryIn(u, fmt.Sprint("/", index), partition.Start)
 				}
 				test(t, f, l)
 				f.setLatencies(latencies{})
@@ -62,16 +62,6 @@ func runWithLatencies(t *testing.T, list []latencies, test func(t *testing.T, f 
 			})
 		})
 	}
-}
-
-func (f *fixture) createDirectoryIn(u user, path string, partitionID uint64) {
-	for range 200 {
-		if f.getPartition(f.check(u.Mkdir(f.ctx, path, 0o777)).Inode).Id == partitionID {
-			return
-		}
-		require.NoError(f.t, u.Rmdir(f.ctx, path))
-	}
-	require.FailNow(f.t, "no directory was placed in the partition", partitionID)
 }
 
 func (u user) exchange(f *fixture, first, second string) error {
@@ -103,7 +93,7 @@ func TestEveryMutationCompletesAloneWithHighLatencies(t *testing.T) {
 			time.Sleep(l.getCommitDuration())
 			for index, parent := range []string{"/1/", "/2/"} {
 				// The inodes are in neither parent's partition, and other partitions hold copies of the edges.
-				f.createDirectoryIn(u, parent+name+"directory", partitions[3*index].Id)
+				f.createDirectoryIn(u, parent+name+"directory", partitions[3*index].Start)
 				f.check(u.Create(f.ctx, "/3/file", 0o644))
 				require.NoError(t, u.Rename(f.ctx, "/3/file", parent+name+"file"))
 				f.check(u.Symlink(f.ctx, "/3", parent+name+"link"))
