@@ -8,8 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/tool/bench"
+	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -37,6 +40,28 @@ func TestDrainAndRemoveSeveralServers(t *testing.T) {
 			w.applyToNodes(w.control.Restart, slices.Concat(drained, names[4:5])...)
 		})
 		require.Equal(t, slices.Concat(drained, names[4:]), w.listServerNames())
+	})
+}
+
+func TestFsckComparesReplicasThatMove(t *testing.T) {
+	runWorld(t, setup{cluster: testcluster.Config{ServerCount: 8}}, func(t *testing.T, w *world) {
+		w.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 50})
+		checkCount := 0
+		for _, name := range w.listServerNames()[:4] {
+			w.waitUntilRepaired()
+			require.NoError(t, w.access.Admin.DrainServer(t.Context(), name))
+			w.waitUntil("the server is drained", func() bool {
+				for w.getStatus().MovingPartitionCount > 0 {
+					report, err := fsck.Check(t.Context(), w.access, fsck.Options{})
+					require.NoError(t, err)
+					require.Empty(t, report.Problems)
+					require.Empty(t, report.Warnings)
+					checkCount++
+				}
+				return slices.ContainsFunc(w.listServers(), func(server *pb.ServerInfo) bool { return server.Name == name && server.ReplicaCount == 0 })
+			})
+		}
+		require.NotZero(t, checkCount)
 	})
 }
 

@@ -212,15 +212,24 @@ func listFileSystems(ctx context.Context, cluster cut.Cluster, options Options) 
 	return []*pb.FileSystemInfo{fileSystem}, err
 }
 
-func checkFileSystem(ctx context.Context, cluster cut.Cluster, findings *findings, partitionSlots chan struct{}, options Options) error {
+func takeCut(ctx context.Context, cluster cut.Cluster, findings *findings) (*cut.Cut, error) {
 	taken, err := cut.Take(ctx, cluster, findings.fileSystemID)
+	if err == nil {
+		findings.update(func(report *Report) {
+			report.PauseMilliseconds = max(report.PauseMilliseconds, float64(taken.Pause)/float64(time.Millisecond))
+		})
+	}
+	return taken, err
+}
+
+func checkFileSystem(ctx context.Context, cluster cut.Cluster, findings *findings, partitionSlots chan struct{}, options Options) error {
+	taken, err := takeCut(ctx, cluster, findings)
 	if err != nil {
 		return err
 	}
+	replicas := &replicaComparison{findings: findings, failures: map[uint64][]error{}}
+	defer replicas.finish(ctx, cluster)
 	defer taken.Close()
-	findings.update(func(report *Report) {
-		report.PauseMilliseconds = max(report.PauseMilliseconds, float64(taken.Pause)/float64(time.Millisecond))
-	})
 	checkRanges(taken.Parts, findings)
 	checker, accounting := newNamespaceChecker(findings), newAccountingChecker(findings)
 	parentContext := ctx
@@ -231,7 +240,7 @@ func checkFileSystem(ctx context.Context, cluster cut.Cluster, findings *finding
 			defer func() { <-partitionSlots }()
 			var comparison sync.WaitGroup
 			defer comparison.Wait()
-			comparison.Go(func() { compareReplicas(ctx, taken, part, findings) })
+			comparison.Go(func() { replicas.comparePart(ctx, taken, part) })
 			content, err := taken.Read(ctx, part)
 			if err != nil {
 				return err
@@ -302,29 +311,5 @@ func checkRanges(parts []*cut.Part, findings *findings) {
 	}
 	if expectedStart != 0 {
 		findings.addProblem(KindRange, "no partition owns the numbers from %d on", expectedStart)
-	}
-}
-
-func compareReplicas(ctx context.Context, taken *cut.Cut, part *cut.Part, findings *findings) {
-	var mutex sync.Mutex
-	var calls sync.WaitGroup
-	addressesByChecksum := map[uint64][]string{}
-	for _, replica := range part.Entry.Replicas {
-		calls.Go(func() {
-			checksum, err := taken.GetChecksum(ctx, part, replica.Address)
-			if err != nil {
-				findings.update(func(report *Report) {
-					report.Warnings = append(report.Warnings, fmt.Sprintf("partition %d at %s was not compared: %v", part.Entry.PartitionId, replica.Address, err))
-				})
-				return
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			addressesByChecksum[checksum] = append(addressesByChecksum[checksum], replica.Address)
-		})
-	}
-	calls.Wait()
-	if len(addressesByChecksum) > 1 {
-		findings.addProblem(KindReplica, "replicas of partition %d differ at log index %d; by checksum: %v", part.Entry.PartitionId, part.Index, addressesByChecksum)
 	}
 }
