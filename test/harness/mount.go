@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // Mount is a running rangefs mount process.
@@ -165,6 +166,12 @@ func (m *Mount) GetProcessID() int { return m.command.Process.Pid }
 // SendSignal sends a signal to the process.
 func (m *Mount) SendSignal(signal syscall.Signal) {
 	require.NoError(m.t, m.command.Process.Signal(signal))
+}
+
+// Pause sends SIGSTOP and waits until all threads of the process have stopped. Until then, some can still answer requests.
+func (m *Mount) Pause() {
+	m.SendSignal(syscall.SIGSTOP)
+	require.NoError(m.t, unix.Waitid(unix.P_PID, m.GetProcessID(), new(unix.Siginfo), unix.WSTOPPED|unix.WEXITED|unix.WNOWAIT, nil))
 }
 
 // Stop sends a signal to the process and returns its exit code.

@@ -20,7 +20,7 @@ func startStallingFixture(t *testing.T) (_ fixture, stall func() (resume func())
 	storage := f.StartMount("storage", "--data-dir", t.TempDir())
 	f.dataDirectory = storage.Directory
 	return f, func() func() {
-		storage.SendSignal(syscall.SIGSTOP)
+		storage.Pause()
 		resume := sync.OnceFunc(func() { storage.SendSignal(syscall.SIGCONT) })
 		t.Cleanup(resume)
 		return resume

@@ -152,6 +152,9 @@ func TestCachingStorageIsRevalidated(t *testing.T) {
 }
 
 func TestStatusAndMetricsShowLostStorage(t *testing.T) {
+	if runInChildProcess(t) { // A child of another test would flush the file, and so wait until the outage ends.
+		return
+	}
 	f := startFixture(t)
 	m, movedPath := f.mount("--http-listen", "127.0.0.1:0"), t.TempDir()+"/moved"
 	writeFile(t, m.Path("frame"), "pixels")

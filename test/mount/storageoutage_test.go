@@ -31,6 +31,9 @@ func TestWritesOutlastErrorsOfTheStorage(t *testing.T) {
 }
 
 func TestTerminationOutlastsAShortOutageOfTheStorage(t *testing.T) {
+	if runInChildProcess(t) { // A child of another test would flush the file, and so wait until the outage ends.
+		return
+	}
 	f := startFixture(t)
 	m, movedPath := f.mount(), t.TempDir()+"/moved"
 	file := openFile(t, m.Path("frame"), os.O_CREATE|os.O_WRONLY)
@@ -43,6 +46,9 @@ func TestTerminationOutlastsAShortOutageOfTheStorage(t *testing.T) {
 
 func TestLocksLeaveDescriptorsForContents(t *testing.T) {
 	const descriptorLimit = 1024
+	if runInChildProcess(t) { // Each child of another test would flush all of its files.
+		return
+	}
 	m := startFixture(t).mount()
 	require.NoError(t, unix.Prlimit(m.GetProcessID(), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}, nil))
 	var locked []*os.File
