@@ -10,6 +10,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager/health"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 type waitingDiskDocument struct {
@@ -97,10 +98,11 @@ func confirmDisks(ctx context.Context, options *globalOptions, managers *admin.C
 
 // findConfirmationCommand returns the 'rangefs confirm-disks' for the daemons that wait after a reboot, or "". It takes
 // a few seconds at most, and runs even if ctx has timed out while the managers had no leader.
-func findConfirmationCommand(ctx context.Context, managers *admin.Client) string {
+func findConfirmationCommand(ctx context.Context, managers *admin.Client, servers []*pb.ServerInfo) string {
 	survey, err := managers.SurveyDisks(context.WithoutCancel(ctx))
 	if err != nil {
 		return ""
 	}
+	survey.IgnoreStalled(servers)
 	return health.FormatConfirmationCommand(survey.ListSilent())
 }

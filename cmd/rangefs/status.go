@@ -50,7 +50,7 @@ to take, and totals. The exit code is 0 whenever the managers answer, and 75 if 
 		RunE: options.runWithAdmin(func(ctx context.Context, managers *admin.Client, _ []string) error {
 			document, err := readStatus(ctx, managers)
 			if errors.Is(err, admin.ErrUnavailable) {
-				if command := findConfirmationCommand(ctx, managers); command != "" {
+				if command := findConfirmationCommand(ctx, managers, nil); command != "" {
 					return fmt.Errorf("%w. Rebooted daemons wait for some that are down. Start those or, if no disk was restored or rolled back, "+
 						"list the disks, and repeat with --yes. For the list, run: %s", err, command)
 				}
@@ -80,7 +80,7 @@ func readStatus(ctx context.Context, managers *admin.Client) (*statusDocument, e
 	}
 	var confirmationCommand string
 	if status.UnavailablePartitionCount > 0 {
-		confirmationCommand = findConfirmationCommand(ctx, managers)
+		confirmationCommand = findConfirmationCommand(ctx, managers, servers.Servers)
 	}
 	level, problems := health.Diagnose(status, servers.Servers, confirmationCommand)
 	return &statusDocument{

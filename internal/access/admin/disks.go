@@ -105,6 +105,15 @@ func (s *DiskSurvey) isSilent(storeID uint64) bool {
 	return s.states[storeID] == nil && s.stores[storeID] != nil && !slices.Contains(s.olderAddresses, s.stores[storeID].Address)
 }
 
+// IgnoreStalled makes the stalled ones among servers count as silent. They answer the survey, but no query of a rebooted peer.
+func (s *DiskSurvey) IgnoreStalled(servers []*pb.ServerInfo) {
+	for _, server := range servers {
+		if server.IsStalled {
+			delete(s.states, server.StoreId)
+		}
+	}
+}
+
 // ListSilent returns the names of the daemons that did not answer, and that a daemon whose disk can be confirmed awaits.
 func (s *DiskSurvey) ListSilent() (names []string) {
 	for storeID := range s.stores {

@@ -30,6 +30,9 @@ import (
 // maxQuarantines ends a process whose device keeps damaging new stores.
 const maxQuarantines = 3
 
+// fullDiskRetryDelay is the interval at which a start on a full disk is repeated. Each attempt reads the WAL.
+const fullDiskRetryDelay = 2 * time.Second
+
 // Environment is the machine on which a node runs.
 type Environment struct {
 	Network    rpc.Network
@@ -149,9 +152,27 @@ func (n *Node) getStoreConfig() store.Config {
 	}
 }
 
+// openStore waits while the disk is full. It returns neither a store nor an error if ctx ends meanwhile.
+func (n *Node) openStore(ctx context.Context) (*store.Store, error) {
+	for isFirstAttempt := true; ; isFirstAttempt = false {
+		opened, err := store.Open(n.getStoreConfig())
+		if !disk.IsFull(err) {
+			return opened, err
+		}
+		if isFirstAttempt {
+			n.Logger.Error("the start waits for free disk space", "error", err)
+		}
+		select {
+		case <-time.After(fullDiskRetryDelay):
+		case <-ctx.Done():
+			return nil, nil
+		}
+	}
+}
+
 // run is the life of one store.
 func (n *Node) run(parent context.Context, serve func(ctx context.Context, n *Node) error) (err error) {
-	if n.Store, err = store.Open(n.getStoreConfig()); err != nil {
+	if n.Store, err = n.openStore(parent); n.Store == nil {
 		return err
 	}
 	defer n.Store.Close()

@@ -35,9 +35,15 @@ func (d *diagnosis) checkLeaders() {
 
 // getElectionAction is for a partition whose majority is live, and which a recovery would cost an intact replica.
 func (d *diagnosis) getElectionAction(p *pb.UnavailablePartition) action {
+	stalled := strings.Join(d.listStalledServers(p), ", ")
 	switch {
+	case d.confirmationCommand != "" && stalled != "":
+		return getConfirmationAction("whose disk is full or stalled", "Repair or free the disks of "+stalled, d.confirmationCommand)
 	case d.confirmationCommand != "":
-		return getConfirmationAction(d.confirmationCommand)
+		return getConfirmationAction("that is down", "Restart that peer", d.confirmationCommand)
+	case stalled != "":
+		return action{text: fmt.Sprintf("Repair or free the disks of %s. The other servers of partition %d are a majority: check the network between them, "+
+			"and after a reboot see 'rangefs confirm-disks --help'.", stalled, p.Id)}
 	case len(p.DownServers) != 0:
 		return action{text: fmt.Sprintf("Restart %s. The other servers of partition %d are a majority: check the network between them, "+
 			"and after a reboot see 'rangefs confirm-disks --help'.", strings.Join(p.DownServers, ", "), p.Id)}
@@ -45,8 +51,15 @@ func (d *diagnosis) getElectionAction(p *pb.UnavailablePartition) action {
 	return action{text: fmt.Sprintf("Wait a few seconds for the election. If partition %d gets no leader, check the network between its servers, and their logs.", p.Id)}
 }
 
-func getConfirmationAction(command string) action {
-	return action{"Rebooted daemons wait for a peer that is down, since their disks could be old. Restart that peer. " +
+// listStalledServers returns the servers of p whose disks are full or stalled.
+func (d *diagnosis) listStalledServers(p *pb.UnavailablePartition) []string {
+	return d.listServers(func(server *pb.ServerInfo) bool {
+		return server.IsStalled && slices.Contains(p.DownServers, server.Name)
+	})
+}
+
+func getConfirmationAction(peerState, remedy, command string) action {
+	return action{"Rebooted daemons wait for a peer " + peerState + ", since their disks could be old. " + remedy + ". " +
 		"If it cannot return soon, and no disk was restored from a copy or has a volatile write cache, " +
 		"list the waiting disks with this command, and repeat it with --yes", command}
 }
@@ -61,10 +74,7 @@ func getRepetitionAction(p *pb.UnavailablePartition) action {
 }
 
 func (d *diagnosis) getMajorityAction(p *pb.UnavailablePartition) action {
-	stalled := d.listServers(func(server *pb.ServerInfo) bool {
-		return server.IsStalled && slices.Contains(p.DownServers, server.Name)
-	})
-	if len(stalled) != 0 {
+	if stalled := d.listStalledServers(p); len(stalled) != 0 {
 		return action{text: fmt.Sprintf("Repair or free the disks of %s, which partition %d needs.", strings.Join(stalled, ", "), p.Id)}
 	}
 	var text strings.Builder

@@ -62,6 +62,8 @@ const (
 	flagReportsLogEnd
 	flagMemoryCritical
 	flagMemoryLow
+	// flagDiskDown says that the sender acknowledges no entry until its disk works again.
+	flagDiskDown
 )
 
 const (

@@ -96,7 +96,7 @@ type Host struct {
 	completions groupBatch
 
 	livenessSignal                                               chan struct{}
-	isDiskSlow                                                   atomic.Bool
+	isDiskSlow, isDiskDown                                       atomic.Bool
 	isMemoryLow, isMemoryExhausted, isMemoryCritical, isStopping atomic.Bool
 	snapshotMemory                                               snapshotMemory
 	// exhaustedPeers holds the store ids of the live peers that are out of memory, or is nil.

@@ -6,6 +6,12 @@ import "slices"
 // was committed at the sample before the last, so the judgement does not depend on the rate of writes.
 const lagSampleTicks = 10
 
+// maxWithholdingTicks exceeds the time for which a rebooted replica withholds its support if the other voters answer it.
+const maxWithholdingTicks = 20
+
+// isUnsupportive reports whether m has withheld its support for so long that it probably awaits a silent voter.
+func (m *member) isUnsupportive() bool { return m.withholdingTicks > maxWithholdingTicks }
+
 // lagTracker is a leader's record of its earlier commit indexes.
 type lagTracker struct {
 	tickCount                   int
@@ -19,13 +25,18 @@ func (g *Group) tickLag() {
 		lag.requiredIndex, lag.sampledIndex = max(lag.requiredIndex, lag.sampledIndex), g.commitIndex
 	}
 	lag.tickCount++
+	for _, m := range g.members {
+		if m.withholdsSupport {
+			m.withholdingTicks++
+		}
+	}
 	g.publishLaggingVoters()
 }
 
 func (g *Group) publishLaggingVoters() {
 	var replicaIDs []uint64
 	for _, m := range g.members {
-		if m.isVoter() && m.matchIndex < g.leadership.lag.requiredIndex {
+		if m.isVoter() && (m.matchIndex < g.leadership.lag.requiredIndex || m.isUnsupportive()) {
 			replicaIDs = append(replicaIDs, m.id)
 		}
 	}
@@ -35,7 +46,7 @@ func (g *Group) publishLaggingVoters() {
 }
 
 // ListLaggingVoters returns, on a leader, the replica ids of the voters that cannot acknowledge a new entry now because
-// they lack earlier ones. It does not block, and the result is immutable.
+// they lack earlier ones, or withhold their support after a reboot. It does not block, and the result is immutable.
 func (g *Group) ListLaggingVoters() []uint64 {
 	if replicaIDs := g.laggingVoters.Load(); replicaIDs != nil {
 		return *replicaIDs

@@ -25,6 +25,8 @@ const (
 	slowDiskThreshold    = 300 * time.Millisecond
 	slowDiskPeriod       = 3 * time.Second
 	stalledDiskThreshold = time.Second
+	// From downDiskThreshold, a store counts toward no majority for new entries. It exceeds a sync of a disk that is only slow.
+	downDiskThreshold = 5 * time.Second
 	// A slow disk is still the faster one if it completes fasterSyncCount syncs during one of this store.
 	fasterSyncCount = 3
 )
@@ -77,6 +79,7 @@ func (h *Host) runLiveness() {
 				slowUntil = now + slowDiskPeriod
 			}
 			h.isDiskSlow.Store(now < slowUntil)
+			h.isDiskDown.Store(syncStall >= downDiskThreshold || h.isCheckpointStalled.Load())
 			if isStalled := stall >= stalledDiskThreshold; !h.isDiskStalled.Swap(isStalled) && isStalled {
 				// Idle leaders must tick to step down. The managers repair no group whose leader does not report.
 				h.postToGroups(slices.DeleteFunc(h.Groups(), func(g *Group) bool { return !g.Status().IsLeader }), eventWake)
@@ -190,6 +193,9 @@ func (p *peer) queueHeartbeatLocked() {
 	if p.host.isDiskSlow.Load() {
 		h.flags |= flagDiskSlow
 	}
+	if p.host.isDiskDown.Load() {
+		h.flags |= flagDiskDown
+	}
 	if p.host.isMemoryExhausted.Load() {
 		h.flags |= flagMemoryExhausted
 	}
@@ -227,6 +233,7 @@ func (c *connection) handleHeartbeat(h heartbeat) {
 	}
 	c.isNeededByPeer = h.flags&flagSharesGroups != 0
 	p.isDiskSlow.Store(h.flags&flagDiskSlow != 0)
+	p.isDiskDown.Store(h.flags&flagDiskDown != 0)
 	p.isMemoryExhausted.Store(h.flags&flagMemoryExhausted != 0)
 	p.isMemoryLow.Store(h.flags&flagMemoryLow != 0)
 	p.isMemoryCritical.Store(h.flags&flagMemoryCritical != 0)

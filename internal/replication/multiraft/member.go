@@ -55,6 +55,9 @@ type followerState struct {
 	isSendingSnapshot bool
 	// refusesSnapshot is true from a refusal until the member takes a snapshot or an entry.
 	refusesSnapshot bool
+	// withholdsSupport is true if the last response did not support the leader, and withholdingTicks counts the ticks since the first such.
+	withholdsSupport bool
+	withholdingTicks int
 	// hasProgressed is true if matchIndex has risen since the last tick.
 	hasProgressed bool
 	// quiesceWaitTicks delays the repetition of an unanswered request to quiesce.
@@ -129,11 +132,11 @@ func (g *Group) setDescriptor(descriptor *pb.GroupDescriptor) {
 
 func (g *Group) hasLiveQuorum() bool { return g.hasLiveQuorumOf(g.descriptor) }
 
-// canCommit reports whether the voters that are live, and do not refuse a snapshot which they need, form a quorum.
+// canCommit reports whether the leader's disk works, and the voters that can acknowledge a new entry form a quorum.
 func (g *Group) canCommit() bool {
-	return IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
+	return !g.host.isDiskDown.Load() && IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
 		m := g.getMember(voter.ReplicaId)
-		return m == nil || m.peer.isLive() && !m.refusesSnapshot // nil is this replica.
+		return m == nil || m.peer.isLive() && !m.peer.isDiskDown.Load() && !m.refusesSnapshot && !m.isUnsupportive() // nil is this replica.
 	})
 }
 

@@ -34,7 +34,7 @@ type peer struct {
 
 	state                                                        atomic.Int32
 	sharesGroups                                                 atomic.Bool
-	isDiskSlow                                                   atomic.Bool
+	isDiskSlow, isDiskDown                                       atomic.Bool
 	outgoingSnapshotCount                                        atomic.Int32
 	isMemoryLow, isMemoryExhausted, isMemoryCritical, isStopping atomic.Bool
 	// occupantStoreID is the other store, of the same role, that has answered at the peer's address, or 0.
@@ -146,6 +146,17 @@ func (h *Host) IsPeerDown(storeID uint64) bool {
 	defer h.mutex.Unlock()
 	p := h.peers[storeID]
 	return p != nil && p.isDown()
+}
+
+// IsDiskDown reports whether the disk of storeID, which may be this store, has been stalled or full for downDiskThreshold.
+func (h *Host) IsDiskDown(storeID uint64) bool {
+	if storeID == h.storeID {
+		return h.isDiskDown.Load()
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	p := h.peers[storeID]
+	return p != nil && p.isDiskDown.Load()
 }
 
 // queueMessage adds a message to the next write. Without a connection it is dropped.

@@ -139,7 +139,9 @@ func (g *Group) stepResponse(sender *member, m *message) {
 		}
 		sender.isQuiescent, sender.respondingRun = m.flags&flagQuiesce != 0, sender.peer.restartCount.Load()
 		sender.durableVersion = max(sender.durableVersion, m.configurationVersion)
-		if m.configurationVersion != 0 { // Only a replica that supports this leader states it.
+		// Only a replica that supports this leader states its configuration version.
+		if sender.withholdsSupport = m.configurationVersion == 0; !sender.withholdsSupport {
+			sender.withholdingTicks = 0
 			sender.refusesConfirmations.Store(false)
 		}
 		if m.kind == raftpb.MsgAppResp && !m.isRejection && m.index > g.leadership.syncedIndex {

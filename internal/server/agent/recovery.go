@@ -20,7 +20,7 @@ func (a *Agent) recoverReplica(ctx context.Context, _ *rpc.Peer, request *pb.Rep
 		return nil, fmt.Errorf("replica %d of partition %d is absent or still loading", request.ReplicaId, request.PartitionId)
 	}
 	if leader := group.Status().Leader; leader != nil {
-		return nil, fmt.Errorf("partition %d has a leader, replica %d", request.PartitionId, leader.ReplicaId)
+		return nil, fmt.Errorf("partition %d has a leader, replica %d; if that cannot commit, 'rangefs status' names the remedy", request.PartitionId, leader.ReplicaId)
 	}
 	progress := group.GetProgress()
 	recovery := &pb.ReplicaRecovery{LastIndex: progress.LastIndex, LastTerm: progress.LastTerm,

@@ -91,8 +91,9 @@ func (r *reporter) trackReplica(group *multiraft.Group) *replicaState {
 
 // hasLiveMajority is needed because an idle leader does not notice by itself that it has lost its majority.
 func (r *reporter) hasLiveMajority(descriptor *pb.GroupDescriptor, laggingIDs []uint64) bool {
+	host := r.agent.Host
 	return multiraft.IsQuorum(descriptor, func(voter *pb.GroupMember) bool {
-		return !r.agent.Host.IsPeerDown(voter.StoreId) && !slices.Contains(laggingIDs, voter.ReplicaId)
+		return !host.IsPeerDown(voter.StoreId) && !host.IsDiskDown(voter.StoreId) && !slices.Contains(laggingIDs, voter.ReplicaId)
 	})
 }
 

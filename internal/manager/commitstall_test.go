@@ -1,0 +1,96 @@
+package manager_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/manager/health"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+)
+
+// requireRefusal returns the first problem that 'rangefs status' lists.
+func (c cluster) requireRefusal(root rootGroup) health.Problem {
+	c.t.Helper()
+	err := root.createFile(c.t, "/refused")
+	require.ErrorIs(c.t, err, client.ErrUnavailable)
+	require.NotErrorIs(c.t, err, client.ErrUnknownOutcome)
+	require.NotEqual(c.t, pb.PartitionState_PARTITION_STATE_OPEN, c.listPartitions("show")[0].State)
+	survey, err := c.NewAdmin().SurveyDisks(c.t.Context())
+	require.NoError(c.t, err)
+	servers := c.listServers().Servers
+	survey.IgnoreStalled(servers)
+	level, problems := health.Diagnose(c.getStatus(), servers, health.FormatConfirmationCommand(survey.ListSilent()))
+	require.Equal(c.t, health.LevelUnavailable, level)
+	return problems[0]
+}
+
+func TestLeaderRefusesWhileItsFollowersCannotWrite(t *testing.T) {
+	for name, injectFaults := range map[string]func(first, second *testcluster.Node){
+		"both are full":         func(first, second *testcluster.Node) { fillDisk(first.Disk); fillDisk(second.Disk) },
+		"both are stalled":      func(first, second *testcluster.Node) { first.Disk.SetStalled(true); second.Disk.SetStalled(true) },
+		"one stalled, one down": func(first, second *testcluster.Node) { first.Disk.SetStalled(true); second.Kill() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
+				injectFaults(root.followers[0], root.followers[1])
+				require.Error(t, root.createFile(t, "/stalls-the-disks"))
+				require.Contains(t, c.requireRefusal(root).Action, "Repair or free the disks of")
+
+				root.followers[0].Disk.SetFault(nil)
+				root.followers[0].Disk.SetStalled(false)
+				require.NoError(t, root.createFile(t, "/refused"))
+				c.waitUntil(5*time.Second, "the partition is available", func() bool { return c.getStatus().UnavailablePartitionCount == 0 })
+			})
+		})
+	}
+}
+
+func TestLeaderRefusesWhileARebootedFollowerAwaitsTheOther(t *testing.T) {
+	for name, loseFollower := range map[string]func(*testing.T, rootGroup){
+		"the other is down": func(_ *testing.T, root rootGroup) { root.followers[0].Kill() },
+		"the other is full": func(t *testing.T, root rootGroup) {
+			fillDisk(root.followers[0].Disk)
+			require.NoError(t, root.createFile(t, "/stalls-the-disk"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
+				loseFollower(t, root)
+				rebootNodes(root.followers[1])
+				require.Equal(t, "rangefs confirm-disks --silent "+root.followers[0].Name, c.requireRefusal(root).Command)
+				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+				defer cancel()
+				_, err := c.RecoverPartition(ctx, "show", c.listPartitions("show")[0].Id)
+				require.Error(t, err, "a recovery would discard an intact replica")
+
+				require.NoError(t, c.ConfirmDisks(root.followers[0]))
+				require.NoError(t, root.createFile(t, "/refused"))
+				c.waitUntil(5*time.Second, "the partition is available", func() bool { return c.getStatus().UnavailablePartitionCount == 0 })
+			})
+		})
+	}
+}
+
+func TestStartOnAFullDiskWaitsForSpace(t *testing.T) {
+	runRootGroup(t, testcluster.Config{}, func(t *testing.T, _ cluster, root rootGroup) {
+		restarted := root.followers[0]
+		restarted.Kill()
+		fillDisk(restarted.Disk)
+		restarted.Start()
+		time.Sleep(5 * time.Second)
+		require.NoError(t, restarted.Stop(), "a signal ends the wait")
+
+		restarted.Start()
+		time.Sleep(time.Minute)
+		require.True(t, restarted.IsRunning())
+		restarted.Disk.SetFault(nil)
+		time.Sleep(5 * time.Second)
+		root.followers[1].Kill()
+		require.NoError(t, root.createFile(t, "/file"), "the majority needs the restarted server")
+	})
+}
