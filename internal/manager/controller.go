@@ -196,6 +196,7 @@ type partition struct {
 	isQueued         bool
 	demand           creationDemand
 	handover         handover
+	reachability     reachability
 
 	// What placement currently counts for this partition.
 	countedSet    []uint64

@@ -221,11 +221,13 @@ func (c *controller) getMembershipStep(p *partition) (pb.InstructionKind, *pb.Gr
 		}
 	}
 	if incoming := record.Incoming; incoming != nil {
-		switch {
+		switch successor := c.findUntriedLeader(p); {
 		case !c.isReplicaLive(p, incoming):
 			return 0, nil
 		case state.FindReplica(record.Group, incoming.ReplicaId) == nil:
 			return pb.InstructionKind_INSTRUCTION_KIND_ADD_LEARNER, incoming
+		case successor != nil:
+			return pb.InstructionKind_INSTRUCTION_KIND_TRANSFER_LEADERSHIP, successor
 		default:
 			return pb.InstructionKind_INSTRUCTION_KIND_PROMOTE_LEARNER, incoming
 		}

@@ -56,7 +56,7 @@ func (c *controller) checkMove(p *partition) {
 	now, record, isStuck := c.clock.Now(), p.record, false
 	if record.Incoming != nil {
 		target := c.servers[record.Incoming.StoreId]
-		isStuck = !target.isActive() || target.isDead || target.isDiskFull ||
+		isStuck = c.reviewReachability(p) || !target.isActive() || target.isDead || target.isDiskFull ||
 			c.isBroken(p, record.Incoming) || target.memoryState == pb.MemoryState_MEMORY_STATE_EXHAUSTED ||
 			(!target.isLive && now-target.livenessTime > moveTargetTimeout) ||
 			now-p.stepTime > moveTimeout || (!p.hasLeader() && now-p.graceDeadline > moveTargetTimeout)
@@ -73,6 +73,10 @@ func (c *controller) checkMove(p *partition) {
 func (c *controller) addMoveCommand(p *partition, move *pb.ReplicaMove) {
 	move.PartitionId, move.ExpectedConfigurationVersion = p.record.Id, p.record.Group.ConfigurationVersion
 	c.addCommand(&pb.ManagerCommand{Operation: &pb.ManagerCommand_MoveReplica{MoveReplica: move}})
+}
+
+func (c *controller) listExcludedMoveTargets(p *partition) []uint64 {
+	return slices.Concat(c.listTemporaryMoveTargets(p), c.listUnreachableTargets(p))
 }
 
 func (c *controller) startMove(p *partition, move *pb.ReplicaMove, plan *reservations) {

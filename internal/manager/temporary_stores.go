@@ -35,8 +35,8 @@ func (p *partition) countVotersOn(storeIDs []uint64) (matchCount, voterCount int
 	return p.countVoters(0, func(_ *partition, member *pb.GroupMember) bool { return slices.Contains(storeIDs, member.StoreId) })
 }
 
-// listExcludedMoveTargets returns the temporary stores, if one more voter there could give them a majority of p.
-func (c *controller) listExcludedMoveTargets(p *partition) []uint64 {
+// listTemporaryMoveTargets returns the temporary stores, if one more voter there could give them a majority of p.
+func (c *controller) listTemporaryMoveTargets(p *partition) []uint64 {
 	storeIDs := c.listTemporaryStores()
 	if temporaryCount, voterCount := p.countVotersOn(storeIDs); temporaryCount < max((voterCount-1)/2, 1) {
 		return nil

@@ -97,6 +97,16 @@ func (r *reporter) hasLiveMajority(descriptor *pb.GroupDescriptor, laggingIDs []
 	})
 }
 
+// appendUnreachableLearners adds to laggingIDs, without changing it, the learners to which no snapshot can be sent.
+func (r *reporter) appendUnreachableLearners(laggingIDs []uint64, descriptor *pb.GroupDescriptor) []uint64 {
+	for _, member := range descriptor.Members {
+		if member.IsLearner && r.agent.Host.IsPeerDown(member.StoreId) {
+			laggingIDs = append(slices.Clip(laggingIDs), member.ReplicaId)
+		}
+	}
+	return laggingIDs
+}
+
 // reportChange returns nil if the manager's knowledge of the replica is good enough.
 func (r *reporter) reportChange(replica *replicaState, now time.Duration, isPeriodic bool) *pb.ReplicaReport {
 	group, sent := replica.group, replica.sent
@@ -120,6 +130,7 @@ func (r *reporter) reportChange(replica *replicaState, now time.Duration, isPeri
 			RequestsPerSecond: replica.requestRate}
 		return replica.sent
 	}
+	laggingIDs = r.appendUnreachableLearners(laggingIDs, status.Descriptor)
 	version := status.Descriptor.ConfigurationVersion
 	isSameGroup := sent.GetTerm() == status.Term && sent.Group.ConfigurationVersion == version
 	isDurable := version == 1 || (isSameGroup && sent.IsConfigurationDurable) || isConfigurationDurable(group, version)
