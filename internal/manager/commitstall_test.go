@@ -50,30 +50,22 @@ func TestLeaderRefusesWhileItsFollowersCannotWrite(t *testing.T) {
 	}
 }
 
+// The server with the full disk keeps its connections, and so the leader its leadership.
 func TestLeaderRefusesWhileARebootedFollowerAwaitsTheOther(t *testing.T) {
-	for name, loseFollower := range map[string]func(*testing.T, rootGroup){
-		"the other is down": func(_ *testing.T, root rootGroup) { root.followers[0].Kill() },
-		"the other is full": func(t *testing.T, root rootGroup) {
-			fillDisk(root.followers[0].Disk)
-			require.NoError(t, root.createFile(t, "/stalls-the-disk"))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
-				loseFollower(t, root)
-				rebootNodes(root.followers[1])
-				require.Equal(t, "rangefs confirm-disks --silent "+root.followers[0].Name, c.requireRefusal(root).Command)
-				ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-				defer cancel()
-				_, err := c.RecoverPartition(ctx, "show", c.listPartitions("show")[0].Id)
-				require.Error(t, err, "a recovery would discard an intact replica")
+	runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
+		fillDisk(root.followers[0].Disk)
+		require.NoError(t, root.createFile(t, "/stalls-the-disk"))
+		rebootNodes(root.followers[1])
+		require.Equal(t, "rangefs confirm-disks --silent "+root.followers[0].Name, c.requireRefusal(root).Command)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		_, err := c.RecoverPartition(ctx, "show", c.listPartitions("show")[0].Id)
+		require.Error(t, err, "a recovery would discard an intact replica")
 
-				require.NoError(t, c.ConfirmDisks(root.followers[0]))
-				require.NoError(t, root.createFile(t, "/refused"))
-				c.waitUntil(5*time.Second, "the partition is available", func() bool { return c.getStatus().UnavailablePartitionCount == 0 })
-			})
-		})
-	}
+		require.NoError(t, c.ConfirmDisks(root.followers[0]))
+		require.NoError(t, root.createFile(t, "/refused"))
+		c.waitUntil(5*time.Second, "the partition is available", func() bool { return c.getStatus().UnavailablePartitionCount == 0 })
+	})
 }
 
 func TestStartOnAFullDiskWaitsForSpace(t *testing.T) {
