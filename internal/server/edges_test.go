@@ -727,8 +727,11 @@ func TestRecoveryThatLosesARecordRevokesEveryCopy(t *testing.T) {
 		require.Equal(t, statusOK, readThroughLink())
 		f.cluster.GetNode(lost[0]).LosePower()
 		f.cluster.GetNode(lost[1]).LosePower()
-		for _, name := range listServers(root.info) {
-			f.cluster.Network.Cut(survivor, name)
+		// The survivor must reach neither the holder nor a server that could become its follower and forward to the holder.
+		for _, other := range f.cluster.Servers() {
+			if other.Name != survivor {
+				f.cluster.Network.Cut(survivor, other.Name)
+			}
 		}
 		time.Sleep(30 * time.Second)
 		list, err := f.cluster.Admin.ListPartitions(f.ctx, "show")
