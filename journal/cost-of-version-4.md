@@ -1,0 +1,28 @@
+# What the fixes of cluster version 4 cost
+
+Commit 65ef5a25 against f7836e71, in three alternating runs on one otherwise idle machine, with a local cluster and a data directory on its disk.
+Each cell is the range of the runs. Later fixes state their costs in their own entries.
+
+| Workload | 65ef5a25 | f7836e71 |
+|---|---|---|
+| Frames/s at saturation | 14,500 to 15,354 | 14,778 to 16,067 |
+| Server CPU per frame | 467 to 491 µs | 445 to 482 µs |
+| Write 1 GiB through a mount | 803 to 882 ms | 818 to 910 ms |
+| Read 1 GiB | 555 to 700 ms | 660 to 669 ms |
+| Sequential writes of 4 KiB | 437 to 488 ms | 387 to 517 ms |
+| Random reads of 4 KiB | 1,108 to 1,256 ms | 1,751 to 2,185 ms |
+| Write 1,000 small files | 3,241 to 3,888 ms | 3,332 to 3,801 ms |
+| Synced appends of three mounts to one file | 582 to 678/s | 629 to 679/s |
+| Synced overwrites, likewise | 572 to 676/s | 590 to 642/s |
+| `sync` of 5,000 files into rangefs | 675 to 790 ms | 907 to 1,040 ms |
+| `sync` of them to a local disk | 384 to 847 ms | 897 to 1,323 ms |
+| `rm -r` of them | 82 to 114 ms | 91 to 116 ms |
+| `trash restore` of them | 81 to 97 ms | 101 to 109 ms |
+
+Frame output has not changed beyond the noise. Two costs are clear:
+
+- Random reads take about 1.7 times as long. The probable cause, which no profile has confirmed, is the goroutine on which each read of the storage now runs, so that
+  a [hung storage](storage-errors.md) does not hold its caller.
+- `sync` takes a third longer into rangefs and about twice as long to a local disk. It makes [more checks](sync.md), and reads the storage in the same way.
+
+Frames through a mount were not timed.
