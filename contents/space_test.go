@@ -14,6 +14,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents"
 	"github.com/mulberry-render-works/rangefs/contents/object"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -59,5 +60,21 @@ func TestLostPartitionLeavesBufferSpaceForOthers(t *testing.T) {
 		}
 		require.NoError(t, errors.Join(<-result, m.Close(f.ctx)))
 		require.Zero(t, m.Statistics().BufferedBytes)
+	})
+}
+
+// In a mount, each of these waits holds one of the kernel's background requests, and no signal ends it.
+func TestKnownBugWriteBackWaitsForLostPartition(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const bound, length = 16 << 20, 1 << 20
+		m := f.addMachine(contents.Config{MaxBufferedBytes: bound})
+		file, page := f.open(m), []byte(generateText(1, length))
+		f.truncate(file, 2*bound)
+		f.dropRequests(m)
+		var violation error
+		for offset := int64(0); offset < 2*bound && violation == nil; offset += length {
+			violation = file.WriteChanges(f.withTimeout(time.Minute), page, nil, offset)
+		}
+		knownbug.ExpectFailure(t, "write-back-of-lost-partition-blocks-mappings", violation)
 	})
 }

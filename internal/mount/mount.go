@@ -131,6 +131,8 @@ type fileSystem struct {
 	// rootPermissions belongs to the root, which is not in nodes.
 	rootPermissions  permissionState
 	refreshProcesses refreshProcessTable
+	// overdueReadAheadCount is for limitReadAhead.
+	overdueReadAheadCount atomic.Int32
 	// pendingRemovals has a key for each running call of removeUnlessOpen: a channel that is closed at its end.
 	pendingRemovals sync.Map
 	// These limit the log to one explanation each.

@@ -67,6 +67,9 @@ func (f *fileSystem) readPages(c call, file *openFile, in *fuse.ReadIn, buffer [
 	if f.shutdown.hasBegun.Load() {
 		return nil, errShuttingDown
 	}
+	var cancel context.CancelFunc
+	c.ctx, cancel = f.limitReadAhead(c.ctx, in)
+	defer cancel()
 	writeCount, truncationCount := file.padding.writeCount.Load(), file.truncations.count.Load()
 	f.recordPageRead(file)
 	if err := f.waitForOvertakenChange(file); err != nil {
