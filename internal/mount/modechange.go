@@ -15,6 +15,9 @@ import (
 // permissionRefreshTimeout bounds the wait for that process, whose path may need a lock that the caller holds.
 const permissionRefreshTimeout = 5 * time.Second
 
+// refreshPollInterval separates the checks of whether that process waits for a lock.
+const refreshPollInterval = 10 * time.Millisecond
+
 type permissions struct {
 	mode, uid, gid uint32
 	aclID          uint64
@@ -62,6 +65,48 @@ func (s *permissionState) waitForRefresh(c call) (isRefresh bool) {
 		}
 	}
 	return isRefresh
+}
+
+// isRefreshBlocked is false unless the thread of c may hold the lock of a directory. It then waits for the end of the refresh, and
+// returns true instead if that waits for such a lock. The servers check the permissions of that mutation again.
+func (s *permissionState) isRefreshBlocked(c call) bool {
+	s.mutex.Lock()
+	ended := s.refreshEnded
+	s.mutex.Unlock()
+	if ended == nil || !c.mayHoldDirectoryLock() {
+		return false
+	}
+	for blockedCount := 0; blockedCount < 2; {
+		select {
+		case <-ended:
+			return false
+		case <-c.ctx.Done():
+			return false
+		case <-time.After(refreshPollInterval):
+		}
+		s.mutex.Lock()
+		processID := s.refreshID
+		s.mutex.Unlock()
+		if blockedCount++; !isWaitingForKernelLock(processID) {
+			blockedCount = 0
+		}
+	}
+	return true
+}
+
+// mayHoldDirectoryLock reports whether the GETATTR of a directory follows the path walks of a call that changes a name.
+func (c call) mayHoldDirectoryLock() bool {
+	if p := c.thread.plan; p != nil && p.check != checkUnknown {
+		return p.check == checkParent
+	}
+	current, _ := c.readSystemCall()
+	return current.kind == callRename || current.kind == callUnlink || current.kind == callCreate || current.kind == callLink
+}
+
+// isWaitingForKernelLock reports whether a thread sleeps uninterruptibly, other than for a reply of FUSE.
+func isWaitingForKernelLock(threadID uint32) bool {
+	fields := readStatFields(threadID)
+	return len(fields) > 0 && fields[0] == "D" && readWaitChannel(threadID) != "request_wait_answer"
 }
 
 // startRefresh starts a refresh unless one is running or has started after changeCount changes. It reports whether
@@ -122,7 +167,7 @@ func (f *fileSystem) storePermissions(c call, attributes *nodeAttributes) error 
 	changeCount := state.recordReply(attributes, false)
 	for c.ctx.Err() == nil {
 		isSufficient := f.startRefresh(state, changeCount, c.nodeID, func() string { return f.findNodePath(c, attributes) })
-		if state.waitForRefresh(c) || isSufficient {
+		if attributes.IsDirectory() && state.isRefreshBlocked(c) || state.waitForRefresh(c) || isSufficient {
 			break
 		}
 	}

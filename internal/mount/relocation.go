@@ -45,6 +45,9 @@ func (f *fileSystem) relocateDirectory(c call, parent uint64) error {
 	}
 	_, isRefresh := f.refreshProcesses.get(uint64(c.threadID))
 	holdsLock := c.thread.plan != nil && c.thread.plan.check == checkParent
+	if lookup.node.id == c.nodeID || c.thread.getOtherStep(lookup).nodeID == c.nodeID {
+		holdsLock = c.mayHoldDirectoryLock() // A rename checks the write permission of the directories that it moves.
+	}
 	if _, isStable := f.nodes.getParentVersion(c.nodeID); !isStable || isRefresh || holdsLock {
 		return nil
 	}
