@@ -46,6 +46,7 @@ At first `--ended` deleted the sets of a whole host, and so those of a running c
 ## Open
 
 - A lock request of a mount that has just crashed can commit after the next mount's listing. That lock stays until `rangefs lock release`.
+- So does a lock whose mount crashes before a [delayed registration](bugs/lock-needs-root-partition.md).
 - A recovery loses or restores sets like any other row. Holders are not told.
 
 ## Tests

@@ -52,7 +52,7 @@ func (t *lockTable) encodeWait(in *fuse.LkIn) []byte {
 	wait := publishedWait{Request: publishedLock{request.FileLock, request.number, request.owner.id}}
 	for _, number := range slices.Sorted(maps.Keys(t.byNumber)) {
 		for _, held := range t.byNumber[number] {
-			if held.owner == request.owner {
+			if held.owner == request.owner && !t.isBeingReleased(held) {
 				wait.Held = append(wait.Held, publishedLock{held.FileLock, number, held.owner.id})
 			}
 		}
@@ -62,6 +62,28 @@ func (t *lockTable) encodeWait(in *fuse.LkIn) []byte {
 	}
 	record, _ := json.Marshal(wait) // It has only integers.
 	return record
+}
+
+// beginRelease precedes an unlock or a downgrade. Until end is called, no published wait has the locks that request overlaps.
+func (t *lockTable) beginRelease(request *lockRecord) (end func()) {
+	t.publication.RLock()
+	defer t.publication.RUnlock()
+	t.withdrawWaits(request.owner)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.releases = append(t.releases, request)
+	return func() {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.releases = slices.DeleteFunc(t.releases, func(other *lockRecord) bool { return other == request })
+	}
+}
+
+// isBeingReleased requires mutex.
+func (t *lockTable) isBeingReleased(held lockRecord) bool {
+	return slices.ContainsFunc(t.releases, func(request *lockRecord) bool {
+		return request.number == held.number && request.owner == held.owner && request.overlaps(held)
+	})
 }
 
 // withdrawWaits precedes the end of a lock of owner, which another of its threads can cause. It needs publication.

@@ -277,9 +277,7 @@ func (f *fileSystem) setLock(ctx context.Context, lock lockfile.Owner, request l
 	if request.Typ != syscall.F_WRLCK && f.locks.hasLock(request.number, func(held lockRecord) bool {
 		return held.owner == request.owner && held.Typ != request.Typ && held.overlaps(request)
 	}) {
-		f.locks.publication.RLock()
-		defer f.locks.publication.RUnlock()
-		f.locks.withdrawWaits(request.owner)
+		defer f.locks.beginRelease(&request)()
 	}
 	err := lock.SetRange(ctx, request.getRange())
 	if err == nil {

@@ -46,7 +46,9 @@ type lockTable struct {
 	// byNumber changes under the lock of the file. Its slices are never modified.
 	byNumber map[uint64][]lockRecord
 	waiters  map[*fuse.LkIn]lockRecord
-	// publication is held exclusively while a wait is published, and shared while a lock ends.
+	// releases has the unlocks and downgrades in progress.
+	releases []*lockRecord
+	// publication is held exclusively while a wait is published, and shared while a lock begins to end. No holder waits for a partition.
 	publication sync.RWMutex
 	// published maps each *lockfile.Waiter to its lockOwner.
 	published sync.Map

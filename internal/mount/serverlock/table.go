@@ -16,7 +16,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -46,16 +45,16 @@ type Table struct {
 	// lifetime ends at Close.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
-	// registration holds the mount's lock in client.LockSpaceMounts, once isRegistered.
+	// registration holds the mount's lock in client.LockSpaceMounts, once lastAttempt has succeeded.
 	registration *owner
-	isRegistered atomic.Bool
 
 	// mutex also guards the ranges of owners, and the fields of inodeLocks that precede turn.
-	mutex     sync.Mutex
-	inodes    map[uint64]*inodeLocks
-	waits     map[string][]byte
-	isClosed  bool
-	idleTimer *time.Timer
+	mutex       sync.Mutex
+	inodes      map[uint64]*inodeLocks
+	waits       map[string][]byte
+	isClosed    bool
+	idleTimer   *time.Timer
+	lastAttempt *registrationAttempt
 }
 
 // inodeLocks is in Table.inodes while it has an owner or a stored set.
@@ -91,29 +90,6 @@ func (t *Table) addOwner(number, generation uint64) *owner {
 	added := &owner{table: t, inode: t.inodes[number], generation: generation}
 	added.inode.owners[added] = struct{}{}
 	return added
-}
-
-// register precedes each lock, so that the next mount of this machine searches the partitions only after a crash.
-func (t *Table) register(ctx context.Context) error {
-	if t.isRegistered.Load() {
-		return nil
-	}
-	err := t.registration.SetRange(ctx, lockfile.Range{Space: client.LockSpaceMounts, Type: syscall.F_RDLCK, Start: t.mount.hashName(), End: t.mount.hashName()})
-	if err == nil {
-		t.isRegistered.Store(true)
-	}
-	return err
-}
-
-// unregisterIfIdle cannot overlap register, whose caller has an owner.
-func (t *Table) unregisterIfIdle() {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if len(t.inodes) == 1 {
-		t.isRegistered.Store(false)
-		t.registration.ranges = nil
-		t.scheduleFlush(t.registration.inode)
-	}
 }
 
 // buildSet returns the set that the partition should have, with added. It requires mutex.
