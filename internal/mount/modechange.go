@@ -67,14 +67,17 @@ func (s *permissionState) waitForRefresh(c call) (isRefresh bool) {
 	return isRefresh
 }
 
-// isRefreshBlocked is false unless the thread of c may hold the lock of a directory. It then waits for the end of the refresh, and
-// returns true instead if that waits for such a lock. The servers check the permissions of that mutation again.
-func (s *permissionState) isRefreshBlocked(c call) bool {
+// waitForDirectoryRefresh is waitForRefresh for the GETATTR of a directory. It also returns true, without the end of the refresh,
+// if that waits for a lock which the thread of c may hold. The servers check the permissions of that mutation again.
+func (s *permissionState) waitForDirectoryRefresh(c call) (isFinal bool) {
 	s.mutex.Lock()
 	ended := s.refreshEnded
 	s.mutex.Unlock()
-	if ended == nil || !c.mayHoldDirectoryLock() {
+	if ended == nil {
 		return false
+	}
+	if !c.mayHoldDirectoryLock() {
+		return s.waitForRefresh(c)
 	}
 	for blockedCount := 0; blockedCount < 2; {
 		select {
@@ -164,10 +167,13 @@ func (f *fileSystem) storePermissions(c call, attributes *nodeAttributes) error 
 		getPermissions(&lookup.attributes) == getPermissions(attributes) {
 		return nil
 	}
-	changeCount := state.recordReply(attributes, false)
+	changeCount, wait := state.recordReply(attributes, false), (*permissionState).waitForRefresh
+	if attributes.IsDirectory() {
+		wait = (*permissionState).waitForDirectoryRefresh
+	}
 	for c.ctx.Err() == nil {
 		isSufficient := f.startRefresh(state, changeCount, c.nodeID, func() string { return f.findNodePath(c, attributes) })
-		if attributes.IsDirectory() && state.isRefreshBlocked(c) || state.waitForRefresh(c) || isSufficient {
+		if wait(state, c) || isSufficient {
 			break
 		}
 	}
