@@ -19,6 +19,8 @@ A GETATTR that may hold the lock of a directory stops waiting once the process h
 [the false `EACCES`](permission-check-uses-former-mode.md) for every mutation after a `chmod`. Now it is possible only while the process is blocked, as it was after the timeout.
 The servers check each mutation, so none is wrongly permitted. An operand of the call starts no relocation. The slowest of 1,818 renames took 0.17 s on a busy machine.
 
+The first version still stalled about once in 400 renames: after one refresh had ended, it waited without the check for one that another thread had just started.
+
 A thread whose system call the mount cannot read, as in another PID namespace, can still wait for the timeout.
 
 ## Test

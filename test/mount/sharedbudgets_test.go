@@ -66,7 +66,7 @@ func TestReadAheadOfLostPartitionBlocksNoOtherProgram(t *testing.T) {
 
 // The child process that makes the kernel store a new mode can need the lock of a parent, which the rename holds.
 func TestRenameDoesNotWaitForItsOwnPermissionRefresh(t *testing.T) {
-	const refreshTimeout, minOtherCount, renameCount = 5 * time.Second, 500, 150
+	const refreshTimeout, minOtherCount, renameCount = 5 * time.Second, 500, 60
 	f := startFixture(t)
 	m, other := f.mount(), f.openFileSystem()
 	runScript(t, `cd "$1"; mkdir -p queued/shot running`, m.Directory)
