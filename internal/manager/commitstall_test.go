@@ -2,6 +2,8 @@ package manager_test
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/manager/health"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -84,5 +87,29 @@ func TestStartOnAFullDiskWaitsForSpace(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		root.followers[1].Kill()
 		require.NoError(t, root.createFile(t, "/file"), "the majority needs the restarted server")
+	})
+}
+
+// A mkdir in the root directory is a transaction if the new directory is placed in another partition.
+func TestKnownBugTransactionWithAPartitionThatCannotCommitTimesOut(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 4}, func(t *testing.T, c cluster) {
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{})
+		c.waitUntilSettled(time.Minute)
+		root := c.listPartitions("show")[0]
+		for _, replica := range root.Replicas {
+			if replica.ServerName != root.LeaderName {
+				fillDisk(c.GetNode(replica.ServerName).Disk)
+			}
+		}
+		var err error
+		for index := range 3 { // The first one stalls the disks.
+			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+			_, err = fileSystem.Mkdir(ctx, fmt.Sprint("/", index), 0o755)
+			cancel()
+		}
+		if !errors.Is(err, client.ErrUnknownOutcome) {
+			err = nil
+		}
+		knownbug.ExpectFailure(t, "transaction-awaits-partition-that-cannot-commit", err)
 	})
 }
