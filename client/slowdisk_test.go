@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -92,4 +93,29 @@ func TestContendedTransactionsFinishOnSlowDisks(t *testing.T) {
 
 func TestTransactionsFinishOnSlowMajority(t *testing.T) {
 	runExchangesOnDegradedDisks(t, 1500*time.Millisecond, false, generateNames("file", 4))
+}
+
+func TestQuotaHoldsAfterARemovalOnSlowDisks(t *testing.T) {
+	for _, syncLatency := range []time.Duration{600 * time.Millisecond, time.Second, 2 * time.Second} {
+		t.Run(syncLatency.String(), func(t *testing.T) {
+			runWithDefaults(t, func(t *testing.T, f *fixture) {
+				u := f.open(client.Config{})
+				f.check(u.Mkdir(f.ctx, "show", 0o777))
+				f.createRemoteDirectory(u, "show/sequence")
+				f.createRemoteDirectory(u, "show/sequence/shot")
+				f.check(u.Create(f.ctx, "show/sequence/shot/file", 0o644))
+				require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxInodes: 3}))
+				time.Sleep(usageDelay)
+				require.ErrorIs(t, getError(u.Create(f.ctx, "show/excess", 0o644)), syscall.EDQUOT)
+				for _, server := range f.Servers() {
+					server.Disk.SetSyncLatency(syncLatency)
+					defer server.Disk.SetSyncLatency(0)
+				}
+				require.NoError(t, u.Unlink(f.ctx, "show/sequence/shot/file"))
+				t.Log("the create took", measure(func() { f.check(u.Create(f.ctx, "show/new", 0o644)) }))
+				time.Sleep(3 * time.Second)
+				t.Log("the refusal took", measure(func() { require.ErrorIs(t, getError(u.Create(f.ctx, "show/excess", 0o644)), syscall.EDQUOT) }))
+			})
+		})
+	}
 }

@@ -26,6 +26,8 @@ const (
 	auditRouteTimeout = 100 * time.Millisecond
 	// auditReplyTimeout is short, since the audit may need the round that waits for the reply.
 	auditReplyTimeout = 3 * transaction.RecoveryInterval
+	// flushTimeout covers the running round of reports and that of the flush, with up to three commits each, on slow disks.
+	flushTimeout = 25 * time.Second
 )
 
 var (
@@ -201,16 +203,21 @@ func (r *replica) flushPartitions(ctx context.Context, reach namespace.Reach, ex
 	return nil, err
 }
 
-// repeatUsageCall outlasts an election.
+// repeatUsageCall outlasts an election. An attempt of a flush may take flushTimeout, until one has found no leader.
 func (f *fileSystem) repeatUsageCall(ctx context.Context, partitionID uint64, request *pb.UsageRequest) (*pb.Response, error) {
+	attemptContext, cancelAttempt := context.WithTimeout(ctx, flushTimeout)
+	defer cancelAttempt()
 	ctx, cancel := context.WithTimeout(ctx, usageCallTimeout)
 	defer cancel()
+	if !request.IsFlush {
+		attemptContext = ctx
+	}
 	for start, cause := time.Now(), errNoLeader; ; {
-		response, err := f.Call(ctx, partitionID, &pb.TransactionRequest{Usage: request})
+		response, err := f.Call(attemptContext, partitionID, &pb.TransactionRequest{Usage: request})
 		switch {
 		case err != nil && ctx.Err() != nil: // The former attempt has shown more.
 		case err != nil || response.Status == pb.Status_STATUS_NOT_LEADER:
-			cause = errNoLeader
+			cause, attemptContext = errNoLeader, ctx
 		case response.Status == pb.Status_STATUS_OK:
 			return response, nil
 		case response.Status == pb.Status_STATUS_REDIRECT:
@@ -248,6 +255,9 @@ func (r *replica) flushReleases(ctx context.Context, flush *pb.UsageRequest) (re
 	if !hasRelease {
 		return reply, nil
 	}
+	// A retry would start with the same commits, so the timeout of the request does not apply to them.
+	ctx, cancel := context.WithTimeout(r.server.tasks.ctx, flushTimeout)
+	defer cancel()
 	u := &r.usage
 	if err := waitUntil(ctx, &u.roundEnded, func() bool { return !u.isRunning.Swap(true) }); err != nil {
 		return nil, err

@@ -28,8 +28,10 @@ const (
 	// usageMoveDelay separates the report to the former parent of a directory from that to its new one. The first is passed on at
 	// each tick, so it reaches a common ancestor sooner.
 	usageMoveDelay = 2 * time.Second
-	// usageCallTimeout bounds the time by which an unavailable partition delays a round.
+	// usageCallTimeout bounds the search for the leader of a partition, and a request that commits nothing.
 	usageCallTimeout = 3 * time.Second
+	// usageReportTimeout covers the commit of a report on slow disks. The router gives up sooner on a leader that no other replica names.
+	usageReportTimeout = 8 * time.Second
 	// usagePageLength bounds the directories, and the dentries of a scan, that one round handles.
 	usagePageLength      = 4096
 	usageCallConcurrency = 16
@@ -245,7 +247,7 @@ func (r *usageRound) sendCalls(ctx context.Context) {
 			continue
 		}
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, usageCallTimeout)
+			ctx, cancel := context.WithTimeout(ctx, usageReportTimeout)
 			defer cancel()
 			response, err := r.fileSystem.Call(ctx, partitionID, &pb.TransactionRequest{Usage: call.request})
 			call.flags, call.byteLimits = response.GetQuotaFlags(), response.GetUsageReply().GetByteLimits()
