@@ -60,9 +60,13 @@ func (t *Tables) checkQuotaState(directory uint64, growth Growth) (isRefused, aw
 // ListCheckDemands returns the directories whose checks mutations wait for.
 func (t *Tables) ListCheckDemands() []uint64 { return listDemands(&t.checkDemands) }
 
-// StartQuotaCheck returns the stored state of directory, and the directory that its check asks about first, or zero.
+// StartQuotaCheck returns the state that directory keeps if its check fails, and the directory that the check asks about first, or zero.
 func (t *Tables) StartQuotaCheck(owned Range, directory uint64) (stored *pb.QuotaFlags, first uint64) {
 	state := t.getQuotaState(directory)
+	// A limit of zero may come from BuildByteLimits. A confirmed one has flagBytesReached, which stays.
+	if state.byteLimit == 0 {
+		state.flags &^= flagHasByteLimit
+	}
 	if first = t.buildReport(owned, directory, 0).directory; owned.Contains(first) {
 		first = 0
 	}
