@@ -77,7 +77,8 @@ func (s *Store) cleanSegments() error {
 			}
 			liveBytes += r.getUsage().liveBytes
 		}
-		if size-slackBytes <= liveBytes*3/2 && (!needsSegment || !s.canEvacuateOnFullDisk(segment, replicas)) {
+		// Copies would leave the ends of their segments unused too, so counting those could keep the cleaner running for ever.
+		if size-s.log.GetUnusedBytes()-slackBytes <= liveBytes*3/2 && (!needsSegment || !s.canEvacuateOnFullDisk(segment, replicas)) {
 			return nil
 		}
 		for _, r := range replicas {

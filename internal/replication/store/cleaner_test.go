@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 )
@@ -248,4 +249,31 @@ func TestUnappliedEntriesStayInMemory(t *testing.T) {
 	entries, err = r.GetEntriesFromMemory(5, lastIndex+1, 1<<30)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+}
+
+// Each entry leaves almost half of its segment unused, and so does its copy.
+func TestCleanerStopsWithEntriesOfHalfASegment(t *testing.T) {
+	const segmentBytes, entryCount = 128 << 10, 40
+	synctest.Test(t, func(t *testing.T) {
+		d := memorydisk.New(1)
+		d.SetSyncLatency(time.Millisecond)
+		config := newTestConfig(d)
+		config.Tuning = Tuning{SegmentBytes: segmentBytes}
+		s := openStore(t, config)
+		r, data := createReplica(t, s, 1), strings.Repeat("e", segmentBytes/2)
+		for index := uint64(2); index < 2+entryCount; index++ {
+			r.Append(HardState{Term: 1, Commit: index}, []*raftpb.Entry{newEntry(index, 1, data)}, nil)
+			require.NoError(t, s.log.Flush())
+		}
+		for range 2 { // A restart loses the sizes of the unused parts.
+			time.Sleep(time.Second)
+			end := s.log.DurableEnd()
+			time.Sleep(time.Second)
+			require.Equal(t, end, s.log.DurableEnd(), "the idle store still writes")
+			require.Less(t, s.GetDiskBytes(), int64(2*entryCount*segmentBytes))
+			require.NoError(t, s.Close())
+			s = openStore(t, config)
+			signal(s.wakeUpCleaner)
+		}
+	})
 }

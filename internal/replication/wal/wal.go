@@ -14,6 +14,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,6 +78,8 @@ type Log struct {
 	end          Position // of the next byte
 	sequence     uint64   // of the newest frame
 	firstSegment uint32
+	// unusedBytes has, for each segment that was ended since the start and is not released, the space behind its last frame.
+	unusedBytes  map[uint32]int64
 	queued       []*batch // not yet written; only the last accepts records
 	writing      *batch
 	writeStart   time.Time
@@ -129,6 +132,10 @@ func (l *Log) getOpenBatch(size int) *batch {
 		return l.queued[len(l.queued)-1]
 	}
 	if frameHeaderSize+size > available && l.end.getOffset() > 0 {
+		if l.unusedBytes == nil {
+			l.unusedBytes = map[uint32]int64{}
+		}
+		l.unusedBytes[l.end.Segment()] = int64(max(available, 0))
 		l.end = newPosition(l.end.Segment()+1, 0)
 	}
 	l.sequence++
@@ -232,6 +239,7 @@ func (l *Log) ReleaseSegments(firstSegment uint32) error {
 	l.monitor.Lock()
 	if l.err == nil {
 		l.firstSegment = firstSegment
+		maps.DeleteFunc(l.unusedBytes, func(segment uint32, _ int64) bool { return segment < firstSegment })
 		l.getOpenBatch(0).firstSegment = firstSegment
 	}
 	l.monitor.Unlock()
@@ -250,6 +258,17 @@ func (l *Log) GetExtent() (firstSegment uint32, size int64) {
 		size += int64(l.segments.getSize(segment))
 	}
 	return l.firstSegment, size + int64(l.end.getOffset())
+}
+
+// GetUnusedBytes returns the part of the size from GetExtent that is empty because the next record did not fit. It lacks the
+// segments that were ended before the start.
+func (l *Log) GetUnusedBytes() (size int64) {
+	l.monitor.Lock()
+	defer l.monitor.Unlock()
+	for _, unused := range l.unusedBytes {
+		size += unused
+	}
+	return size
 }
 
 // DurableEnd returns the position below which the log is durable, and so readable.
