@@ -26,6 +26,7 @@ type mutationBatch struct {
 	// scratch is the mutation that is being prepared, or the result that is being finished.
 	scratch *exchange
 
+	kind      pb.MutationKind
 	directory uint64
 	// edges are those of every member.
 	edges   []byte
@@ -79,7 +80,7 @@ func (b *mutationBatch) addMutation(index, remainingCount int, mutation *pb.Muta
 	start := len(b.encoded)
 	b.encoded = slices.Grow(b.encoded, size)[:start+size]
 	_, _ = mutation.MarshalToSizedBufferVT(b.encoded[start:])
-	b.directory, b.edges = mutation.Inode, edges
+	b.kind, b.directory, b.edges = mutation.Kind, mutation.Inode, edges
 	b.members = append(b.members, encodedMutation{index: index, encoded: b.encoded[start:], edges: edges})
 }
 
@@ -153,7 +154,7 @@ func (b *mutationBatch) executeMembers(x *exchange) (deferred []encodedMutation)
 func (b *mutationBatch) finishMember(index int, result *pb.Result) {
 	var err error
 	if result.Errno != 0 {
-		err = syscall.Errno(result.Errno)
+		err = newResultError(b.kind, result.Errno)
 	}
 	response := &b.scratch.response
 	response.Inode, response.Attributes = result.Inode, append(response.Attributes[:0], result.Attributes...)

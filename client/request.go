@@ -31,6 +31,9 @@ var (
 	// errIndirect means that the client must resolve the name, and repeat the request by inode number.
 	errIndirect     = fmt.Errorf("the name must be resolved by the client: %w", syscall.EIO)
 	errNameUnstable = errors.New("the name was renamed or replaced after each lookup")
+
+	errSnapshotLacksMemory = fmt.Errorf("a server lacks the memory to keep the former version for a snapshot; see rangefs status: %w", syscall.ENOSPC)
+	errChangeLacksMemory   = fmt.Errorf("a server lacks the memory for the change, or to keep the former version for a snapshot; see rangefs status: %w", syscall.ENOSPC)
 )
 
 // execute sends the request of x and retries it until it has a final result.
@@ -252,7 +255,7 @@ func (o *operation) getResult(x *exchange) (isFinal bool, err error) {
 	switch response := &x.response; response.Status {
 	case pb.Status_STATUS_OK:
 		if response.Errno != 0 {
-			return true, syscall.Errno(response.Errno)
+			return true, newResultError(x.mutation.Kind, response.Errno)
 		}
 		return true, nil
 	case pb.Status_STATUS_INDIRECT:
@@ -269,6 +272,19 @@ func (o *operation) getResult(x *exchange) (isFinal bool, err error) {
 		}
 	}
 	return false, nil
+}
+
+// newResultError adds the cause to ENOSPC for the kinds of mutation that only a lack of memory refuses with it.
+func newResultError(kind pb.MutationKind, errno uint32) error {
+	if syscall.Errno(errno) == syscall.ENOSPC {
+		switch kind {
+		case pb.MutationKind_MUTATION_KIND_UNLINK, pb.MutationKind_MUTATION_KIND_RMDIR, pb.MutationKind_MUTATION_KIND_REMOVE_XATTR:
+			return errSnapshotLacksMemory
+		case pb.MutationKind_MUTATION_KIND_RENAME, pb.MutationKind_MUTATION_KIND_SET_ATTRIBUTES, pb.MutationKind_MUTATION_KIND_CHANGE_EXTENTS:
+			return errChangeLacksMemory
+		}
+	}
+	return syscall.Errno(errno)
 }
 
 // prepareRetry repairs what made an attempt fail, and returns the delay before the next.

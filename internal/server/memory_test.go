@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -486,6 +487,11 @@ func TestUndoRowsStopAtTheMemoryLimitAndStatusNamesTheSnapshot(t *testing.T) {
 		require.Positive(t, refusedIndex)
 		require.ErrorIs(t, fileSystem.Chmod(ctx, paths[refusedIndex], 0o600), syscall.ENOSPC)
 		require.ErrorIs(t, fileSystem.Unlink(ctx, paths[refusedIndex]), syscall.ENOSPC)
+		require.ErrorContains(t, fileSystem.Chmod(ctx, paths[refusedIndex], 0o600), "for a snapshot")
+		require.ErrorContains(t, fileSystem.Unlink(ctx, paths[refusedIndex]), "for a snapshot")
+		parent, err := fileSystem.Stat(ctx, path.Dir(paths[refusedIndex]))
+		require.NoError(t, err)
+		require.ErrorContains(t, fileSystem.UnlinkBatch(ctx, parent.Inode, []string{path.Base(paths[refusedIndex])})[0], "for a snapshot")
 		require.NoError(t, fileSystem.Chmod(ctx, paths[0], 0o400), "its row is saved already")
 		f.removeFiles(fileSystem, newer)
 
