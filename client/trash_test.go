@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -17,6 +18,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/server"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -317,6 +319,23 @@ func TestTrashIsOutsideTheInodeQuota(t *testing.T) {
 		require.NoError(t, u.Unlink(f.ctx, "old"))
 		f.check(u.Create(f.ctx, "new", 0o644))
 		require.ErrorIs(t, u.RestoreTrash(f.ctx, "old", client.RestoreOptions{}), syscall.EDQUOT)
+	})
+}
+
+func TestKnownBugFullServerEmptiesTheTrash(t *testing.T) {
+	config := testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}
+	runWithCluster(t, config, client.FileSystemOptions{OpenPartitions: 1}, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.check(u.Create(f.ctx, "frame", 0o644))
+		require.NoError(t, u.Unlink(f.ctx, "frame"))
+		require.Len(t, f.listTrashNames(u.FileSystem, "/"), 1)
+		f.Servers()[0].MemoryUsage.Store(92 << 30)
+		time.Sleep(5 * time.Second)
+		var violation error
+		if len(f.listTrashNames(u.FileSystem, "/")) == 0 {
+			violation = errors.New("a file has left the trash 5 s after its removal")
+		}
+		knownbug.RequireFailure(t, "full-server-empties-trash", violation)
 	})
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/server"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
 )
@@ -356,21 +357,44 @@ func TestDumpHoldsNoDeletedPagesAtTheMemoryLimit(t *testing.T) {
 	}
 }
 
+// dumpBesideGrowth takes all servers to 99% of their memory limit during a dump.
+func dumpBesideGrowth(t *testing.T) error {
+	config := testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}
+	cluster, _ := startWithDirectories(t, config, client.FileSystemOptions{}, 1)
+	raiseUsage := sync.OnceFunc(func() {
+		for _, percent := range []uint64{90, 99} {
+			for _, node := range cluster.Servers() {
+				node.MemoryUsage.Store(percent << 30)
+			}
+			time.Sleep(time.Second)
+		}
+	})
+	_, err := dump.Write(t.Context(), cluster.ConnectAdministrator(), "show", hookedWriter(raiseUsage), dump.Options{})
+	return err
+}
+
 func TestDumpFailsAtTheMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		config := testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}
-		cluster, _ := startWithDirectories(t, config, client.FileSystemOptions{}, 1)
-		raiseUsage := sync.OnceFunc(func() {
-			for _, percent := range []uint64{90, 99} {
-				for _, node := range cluster.Servers() {
-					node.MemoryUsage.Store(percent << 30)
-				}
-				time.Sleep(time.Second)
-			}
-		})
-		_, err := dump.Write(t.Context(), cluster.ConnectAdministrator(), "show", hookedWriter(raiseUsage), dump.Options{})
+		err := dumpBesideGrowth(t)
 		require.ErrorIs(t, err, client.ErrUnavailable)
 		require.ErrorContains(t, err, "memory limit")
+	})
+}
+
+func TestKnownBugFullServersEndADump(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { knownbug.RequireFailure(t, "dump-fails-at-memory-limit", dumpBesideGrowth(t)) })
+}
+
+func TestKnownBugFullFollowerStopsCreates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, fileSystem := startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}, client.FileSystemOptions{}, 0)
+		root := findOwner(t, cluster, client.RootInode)
+		index := slices.IndexFunc(root.Replicas, func(r *pb.ReplicaInfo) bool { return r.ServerName != root.LeaderName })
+		cluster.GetNode(root.Replicas[index].ServerName).MemoryUsage.Store(90 << 30)
+		time.Sleep(time.Second)
+		_, err := fileSystem.Create(t.Context(), "/new", 0o644)
+		knownbug.RequireFailure(t, "full-follower-stops-creates", err)
+		require.ErrorIs(t, err, syscall.ENOSPC)
 	})
 }
 

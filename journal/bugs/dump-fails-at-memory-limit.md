@@ -23,7 +23,7 @@ These were considered, and none was built:
 
 ## Test
 
-`TestDumpFailsAtTheMemoryLimit`.
+`TestDumpFailsAtTheMemoryLimit`, and `TestKnownBugFullServersEndADump`.
 
 ## A stated limit
 

@@ -35,4 +35,4 @@ While a voter refuses, its group has one current copy fewer, and a further fault
 
 ## Test
 
-`TestVoterRefusesSnapshotUntilItHasMemory` and `TestVoterThatTheQuorumNeedsRefusesSnapshotWithoutMemory`.
+`TestVoterRefusesSnapshotUntilItHasMemory` and `TestVoterThatTheQuorumNeedsRefusesSnapshotWithoutMemory`. `TestKnownBugVoterWithoutMemoryStopsItsGroup` shows the cost, which is open.
