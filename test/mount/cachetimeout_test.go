@@ -63,7 +63,7 @@ func TestCachedMountSeesItsOwnChangesAtOnce(t *testing.T) {
 	const script = `cd "$1"; show() { echo "$(ls -AF | xargs) / $(stat -c '%n %s %h %a' f g 2>/dev/null | xargs) / $(stat -c %h .)"; }
 		mkdir work; cd work; show; printf one >f; show; printf two >>f; show; ln f g; show; chmod 600 g; show; truncate -s 2 f; show; rm f; show
 		mv g f; show; printf other >t; mv t f; show; cat f; mkdir -p d/e n; show
-		(cd d/e; mv ../../d ../../n/moved; mkdir ../../moved/x; /bin/pwd | grep -o '/work/.*'; ls ..); show; rm -r n; show`
+		(cd d/e; mv ../../d ../../n/moved; mkdir ../../moved/x; /bin/pwd | grep -o '/work/n/.*'; ls ..); show; rm -r n; show`
 	f := startFixture(t)
 	require.Equal(t, runScript(t, script, f.mount().Directory), runScript(t, `rm -r "$1/work";`+script, f.mount("-o", "cache-timeout=1h").Directory))
 }

@@ -116,6 +116,10 @@ func (t *Tables) chargeRelink(step *pb.Step, attributes *inode.Attributes) {
 		directory = 0
 	case attributes.LinkCount == 1 && step.NewParent != 0:
 		directory = step.NewParent
+	case step.NewParent != 0 && step.NewParent == step.FormerParent && t.version >= pb.CommandVersion_COMMAND_VERSION_4:
+		// A scan misses a name that moves behind its position.
+		t.applyClaim(&pb.UsageClaim{Inode: number, Directory: step.NewParent})
+		return
 	default:
 		if step.NewParent != 0 {
 			t.addExtraLinks(number, step.NewParent, 1)

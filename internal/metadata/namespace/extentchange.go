@@ -92,9 +92,11 @@ func (p *Planner) hasToleratedExtents(tables *Tables, contents *fileContents) bo
 // interruptsTurn reports whether a write without a condition falls within a turn. It comes from an earlier release, which knows no
 // turns, but repeats a change after EKEYEXPIRED.
 func (p *Planner) interruptsTurn(attributes *inode.Attributes, contents *fileContents) bool {
-	change, age := p.operation.ExtentChange, time.Duration(p.operation.Time-attributes.ChangeTime)
+	// A change of attributes advances the change time, and keeps the turn.
+	age := max(time.Duration(p.operation.Time-attributes.ChangeTime).Abs(), inode.GetMinTurnAge(contents.version, p.operation.Time))
+	change := p.operation.ExtentChange
 	return p.operation.Version >= pb.CommandVersion_COMMAND_VERSION_4 && change.ExpectedVersion == nil && len(change.Extents) > 0 &&
-		change.Kind != pb.ExtentChangeKind_EXTENT_CHANGE_KIND_REPLACE && age.Abs() < inode.GetTurnDuration(contents.version)
+		change.Kind != pb.ExtentChangeKind_EXTENT_CHANGE_KIND_REPLACE && age < inode.GetTurnDuration(contents.version)
 }
 
 func (p *Planner) planExtentChange(view LocalView) syscall.Errno {
@@ -135,7 +137,7 @@ func (p *Planner) planExtentChange(view LocalView) syscall.Errno {
 	if !isReplacement {
 		p.replaceVersion(&contents, isHole)
 		if milliseconds := operation.Change.GetTurnMilliseconds(); milliseconds > 0 && operation.Version >= pb.CommandVersion_COMMAND_VERSION_4 {
-			contents.version = inode.EncodeTurn(contents.version, milliseconds)
+			contents.version = inode.EncodeTurn(contents.version, milliseconds, operation.Time)
 		}
 	}
 	p.addExtentStep(number, &contents, change)

@@ -72,6 +72,14 @@ func TestTurnRefusesUnconditionalWritesUntilItEnds(t *testing.T) {
 	require.Zero(t, propose(time.Minute, &pb.AttributeChange{Fields: fieldGrowOnly, TurnMilliseconds: 1000}))
 	require.Equal(t, syscall.EKEYEXPIRED, propose(time.Second, nil, written))
 	require.Zero(t, propose(time.Second, nil, written))
+
+	require.Zero(t, propose(time.Minute, &pb.AttributeChange{Fields: fieldGrowOnly, TurnMilliseconds: 1000}))
+	written.ObjectId++
+	for range 6 {
+		f.entry.Time += int64(time.Second / 2)
+		require.Zero(t, f.setAttributes(number, &pb.AttributeChange{Fields: uint32(pb.AttributeField_ATTRIBUTE_FIELD_MODE), Mode: 0o600}))
+	}
+	require.Zero(t, propose(0, nil, written), "changes of attributes renew no turn")
 }
 
 func TestChangeThatReusesAnObjectIsRefused(t *testing.T) {

@@ -1,0 +1,34 @@
+package namespace
+
+import (
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+)
+
+func TestRecountKeepsALinkThatIsRenamedBehindItsScan(t *testing.T) {
+	const number, work, publish = 9, 7, 8
+	for _, test := range []struct{ renamed, other uint64 }{{publish, work}, {work, publish}} {
+		for _, isClaimedFirst := range []bool{false, true} {
+			tables := newScannedTables(t)
+			file := inode.Attributes{Mode: syscall.S_IFREG, LinkCount: 1, Size: 10}
+			tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_CREATE_INODE, Inode: number, Attributes: file.Append(nil), NewParent: work}, 1)
+			tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_RELINK_INODE, Inode: number, LinkDelta: 1, NewParent: publish}, 1)
+			tables.forgetUsageReports()
+			claim := &pb.UsageClaim{Inode: number, Directory: test.other}
+			if isClaimedFirst {
+				tables.applyClaim(claim)
+			}
+			for range 2 {
+				tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_RELINK_INODE, Inode: number, NewParent: test.renamed, FormerParent: test.renamed}, 1)
+			}
+			tables.applyClaim(claim)
+			tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_RELINK_INODE, Inode: number, LinkDelta: -1, FormerParent: test.other}, 1)
+			require.Equal(t, []Usage{{}, {10, 1}}, []Usage{tables.GetUsage(test.other), tables.GetUsage(test.renamed)}, "%+v, %v", test, isClaimedFirst)
+		}
+	}
+}
