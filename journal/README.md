@@ -19,6 +19,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [The slowest calls at 20,000 frames/s](peak-latency.md)
 - [The cost of instrumentation](instrumentation-cost.md)
 - [The load generator](load-generator.md)
+- [What the fixes of cluster version 4 cost](cost-of-version-4.md)
 - [Figures of former builds](former-figures.md)
 - [Cache misses above the transport](prefetching.md)
 - [Waking the log's writer without the runtime's internals](wal-writer-thread.md)
@@ -38,6 +39,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [One executor per partition](executor.md)
 - [Mutations share transactions](transaction-batching.md)
 - [One write function, and a version in each command](command-versions.md)
+- [Transactions make progress at any latency](transaction-progress.md)
 - [Sessions when a client rarely returns to a partition](sessions-in-a-large-cluster.md)
 - [Inode quota and memory limit](quota-and-memory-limit.md)
 - [Disjoint grants for the inode quota](quota-grants.md)
@@ -98,7 +100,10 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 ## Contents
 
 - [The data path: immutable objects and extents](contents-data-path.md)
+- [Every change of contents is conditional](conditional-commits.md)
+- [Bounds on the queue and on compaction](bounded-compaction.md)
 - [Collecting objects, and who may](garbage-collection.md)
+- [One rule for deleting objects and stores](deletion-rule.md)
 - [The upgrade from content files](contents-upgrade.md)
 - [Throughput of contents through the mount](data-throughput.md)
 - [Copying trees with their contents](sync.md)
@@ -123,7 +128,9 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 ## Trash, usage and snapshots
 
 - [The trash](trash.md)
+- [Which names belong to a removal](restore-of-one-removal.md)
 - [Recursive usage and quotas](usage-and-quotas.md)
+- [What a quota's refusal rests on](quota-refusals.md)
 - [Snapshots](snapshots.md)
 
 ## Commands and operation
@@ -133,6 +140,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [Settings as operators type them](settings-as-typed.md)
 - [`status` suggests only commands that end the problem](status-actions.md)
 - [Status and addresses during transitions](status-during-transitions.md)
+- [A leader of the managers that was interrupted](manager-interruptions.md)
 - [The systemd units](systemd-units.md)
 - [A local cluster of child processes](local-cluster.md)
 
