@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -32,47 +33,51 @@ func (f *fileSystem) checkPathAscent(c call, attributes *nodeAttributes) error {
 
 // movedDirectory is the last request of a thread, if that was the GETATTR of a directory whose dentry may have a former parent.
 type movedDirectory struct {
-	nodeID, formerParentID, parentVersion uint64
-	systemCall                            systemCall
+	nodeID, renameCount uint64
+	formerParentIDs     []uint64
+	systemCall          systemCall
 }
 
 // recordMovedDirectory ignores a call with two paths, whose second may start in the former parent.
 func (f *fileSystem) recordMovedDirectory(c call, attributes *nodeAttributes) {
-	formerParentID := f.nodes.findFormerParent(c.nodeID, attributes.Parent)
-	if formerParentID == 0 {
+	formerParentIDs := f.nodes.listFormerParents(c.nodeID, attributes.Parent)
+	if len(formerParentIDs) == 0 {
 		return
 	}
-	version, isStable := f.nodes.getParentVersion(c.nodeID)
+	renameCount, isStable := f.nodes.getRenameCount(c.nodeID)
 	if current, err := c.readSystemCall(); err == nil && isStable && current.kind != callRename && current.kind != callLink {
-		f.threads.update(c.threadID, func(state *threadState) { state.moved = movedDirectory{c.nodeID, formerParentID, version, current} })
+		f.threads.update(c.threadID, func(state *threadState) {
+			state.moved = movedDirectory{c.nodeID, renameCount, formerParentIDs, current}
+		})
 	}
 }
 
 // hasAscended reports whether one system call has gone from a directory to its former parent without a lookup, as only ".." does.
 func (f *fileSystem) hasAscended(c call) bool {
 	moved := &c.thread.moved
-	if moved.formerParentID != c.nodeID {
+	if !slices.Contains(moved.formerParentIDs, c.nodeID) {
 		return false
 	}
 	if current, _ := c.readSystemCall(); current != moved.systemCall || c.isOnDescriptor() {
 		return false
 	}
 	attributes, _, err := f.root.PeekDirectory(c.ctx, f.nodes.getNumber(moved.nodeID))
-	version, _ := f.nodes.getParentVersion(moved.nodeID)
-	return err == nil && version == moved.parentVersion && attributes.Parent != f.nodes.getNumber(c.nodeID)
+	renameCount, _ := f.nodes.getRenameCount(moved.nodeID)
+	return err == nil && renameCount == moved.renameCount && attributes.Parent != f.nodes.getNumber(c.nodeID)
 }
 
-// findFormerParent returns a node under which the kernel may have nodeID although its parent is the inode parent, or zero.
-func (t *nodeTable) findFormerParent(nodeID, parent uint64) uint64 {
-	if step, found := t.getStep(nodeID); !found || step.parent != parent {
-		return step.parentID
+// listFormerParents returns the nodes under which the kernel may have nodeID although its parent is the inode parent.
+func (t *nodeTable) listFormerParents(nodeID, parent uint64) (parentIDs []uint64) {
+	step, found := t.getStep(nodeID)
+	if found && step.parent != parent {
+		parentIDs = append(parentIDs, step.parentID)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if node := t.byNodeID[nodeID]; node != nil && node.isUncertain {
-		return node.formerParent
+		parentIDs = append(parentIDs, node.formerParents...)
 	}
-	return 0
+	return parentIDs
 }
 
 // hasFormerParent reports whether ".." in nodeID, which is at or above the start of path, certainly leads to a former parent.
@@ -100,6 +105,16 @@ func (t *nodeTable) getParentVersion(nodeID uint64) (version uint64, isStable bo
 	defer t.mutex.Unlock()
 	if node := t.byNodeID[nodeID]; node != nil {
 		return node.moveCount + node.begunRenameCount, node.begunRenameCount == node.endedRenameCount
+	}
+	return 0, false
+}
+
+// getRenameCount returns the count of this mount's renames of nodeID. isStable is false during one.
+func (t *nodeTable) getRenameCount(nodeID uint64) (renameCount uint64, isStable bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if node := t.byNodeID[nodeID]; node != nil {
+		return node.begunRenameCount, node.begunRenameCount == node.endedRenameCount
 	}
 	return 0, false
 }

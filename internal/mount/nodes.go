@@ -39,10 +39,10 @@ type directoryNode struct {
 	id, number uint64
 	// parent is the node id under which the kernel has the dentry, unless isUncertain is set.
 	parent uint64
-	// formerParent is its value before the last lookup that has changed it.
-	formerParent uint64
-	name         string
-	nameHash     uint64
+	// formerParents has its earlier values, under one of which an uncertain node may still be.
+	formerParents []uint64
+	name          string
+	nameHash      uint64
 	// lookupCount counts the replies that the kernel has not forgotten.
 	lookupCount uint64
 	// pendingReplies keep the node from moving. After a move, the kernel would have to move it back for them.
@@ -271,7 +271,13 @@ func (t *nodeTable) acquire(request nodeRequest) (reply nodeReply) {
 			node, request.isTemporary = nil, request.isStat
 		} else if node != nil {
 			if node.parent != request.parent {
-				node.formerParent, node.moveCount = node.parent, node.moveCount+1
+				if !node.isUncertain {
+					node.formerParents = nil
+				}
+				if !slices.Contains(node.formerParents, node.parent) {
+					node.formerParents = append(node.formerParents, node.parent)
+				}
+				node.moveCount++
 				node.leaveParent(request.parent)
 			}
 			node.isUncertain, isMove = true, true

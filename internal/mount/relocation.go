@@ -40,7 +40,7 @@ type relocationTable struct {
 // relocateDirectory precedes the reply to the GETATTR of a directory whose parent is the inode parent.
 func (f *fileSystem) relocateDirectory(c call, parent uint64) error {
 	lookup := &c.thread.lookup
-	if lookup.node.id == c.nodeID && !lookup.isHandled || f.nodes.findFormerParent(c.nodeID, parent) == 0 || f.relocations.threads.getOrZero(uint64(c.threadID)) {
+	if lookup.node.id == c.nodeID && !lookup.isHandled || len(f.nodes.listFormerParents(c.nodeID, parent)) == 0 || f.relocations.threads.getOrZero(uint64(c.threadID)) {
 		return nil
 	}
 	_, isRefresh := f.refreshProcesses.get(uint64(c.threadID))
@@ -87,7 +87,7 @@ func (f *fileSystem) runRelocation(nodeID uint64, attempt *relocation) {
 			if descriptor, err := f.openBelowRoot(path + "/."); err == nil {
 				descriptor.Close()
 			}
-			if f.nodes.findFormerParent(nodeID, attempt.parent) == 0 {
+			if len(f.nodes.listFormerParents(nodeID, attempt.parent)) == 0 {
 				removeValue(&f.relocations.nodeMap, nodeID, attempt)
 				return
 			}

@@ -46,3 +46,11 @@ It costs a listing of each new ancestor, once for each move of a directory that 
 The refusal above remains for a directory that has left the mount, while renames keep the kernel's locks, and if the new path already has an alias. An invisible caller's lookup always gets one. Replacing that alias would
 delete the working directory of whoever uses it. `TestKnownBugInvisibleDotDotReachesFormerParent`. `getcwd` sends no request, and a directory's attributes do not show a new name in the same parent:
 `TestKnownBugMovedDirectoryKeepsFormerPath`.
+
+## Repeated moves
+
+The walk brought the wrong answer back: 105 of 1,460 `mkdir("../x")` beside 300 moves and unrelated renames acted in a former parent. The mount knew one former parent, and a second
+failed move replaced it with one that the kernel never had. A walk between the two requests of a call also ended the refusal.
+
+A node now keeps every parent since its last confirmed move, and only a rename by this mount ends the refusal. None of 3,272 calls was then wrong.
+`TestNodeMayBeUnderEachParentSinceItsLastConfirmedMove`.

@@ -113,7 +113,7 @@ type ReplicaReport struct {
 	RequestsPerSecond float32 `protobuf:"fixed32,7,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
 	// Zero unless the replica is out of service. It is then how often the replica has failed in this run of the server.
 	FailureCount uint32 `protobuf:"varint,8,opt,name=failure_count,json=failureCount,proto3" json:"failure_count,omitempty"`
-	// The voters that have not caught up, and so cannot acknowledge a new entry.
+	// The voters that cannot acknowledge a new entry, and the learners that the leader cannot reach.
 	LaggingReplicaIds []uint64 `protobuf:"varint,60,rep,packed,name=lagging_replica_ids,json=laggingReplicaIds,proto3" json:"lagging_replica_ids,omitempty"`
 	// Set if term is zero.
 	FileSystemId  uint64 `protobuf:"varint,61,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
