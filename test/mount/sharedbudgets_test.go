@@ -60,7 +60,7 @@ func TestReadAheadOfLostPartitionBlocksNoOtherProgram(t *testing.T) {
 	for _, file := range files {
 		actual, err := readWithSendfile(t, file)
 		require.NoError(t, err, "the failure of a read-ahead has reached a program")
-		require.Equal(t, text[:len(actual)], actual)
+		require.Equal(t, text[:4096], actual)
 	}
 }
 

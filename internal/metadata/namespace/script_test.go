@@ -34,22 +34,29 @@ import (
 //
 // Only lookup checks the search permission of the ancestors. For the others, the server's check of the path does that.
 func TestScripts(t *testing.T) {
+	for _, version := range []schema.Version{schema.Version3, schema.Version4} {
+		t.Run(fmt.Sprint("version", version), func(t *testing.T) { runScripts(t, version) })
+	}
+}
+
+func runScripts(t *testing.T, version schema.Version) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, file string) {
 		state := partition.New()
 		defer state.Free()
 		command := &pb.PartitionCommand{Assignment: &pb.PartitionAssignment{Version: 1, Start: inode.Root, AllocationLimit: inode.MaxNumber}}
-		partition.SetVersion(command, schema.CurrentVersion)
+		partition.SetVersion(command, version)
 		encoded, err := command.MarshalVT()
 		require.NoError(t, err)
 		_, err = new(partition.Applier).Apply(state, partition.Entry{Index: 1, Term: 1}, encoded)
 		require.NoError(t, err)
-		s := &script{t: t, view: state.NewView(), lastNumber: inode.Root}
+		s := &script{t: t, version: version, view: state.NewView(), lastNumber: inode.Root}
 		datadriven.RunTest(t, file, s.runDirective)
 	})
 }
 
 type script struct {
 	t          *testing.T
+	version    schema.Version
 	view       partition.View
 	lastNumber uint64
 	caller     *pb.Credentials
@@ -146,7 +153,7 @@ func describeErrno(errno syscall.Errno) string { return cmp.Or(unix.ErrnoName(er
 
 func (s *script) executeMutation(mutation *pb.Mutation, printsSteps bool) {
 	var planner namespace.Planner
-	operation := namespace.Operation{Mutation: mutation, Caller: s.caller, Rules: namespace.GetRules(mutation, s.caller), Version: pb.CommandVersion(schema.CurrentVersion)}
+	operation := namespace.Operation{Mutation: mutation, Caller: s.caller, Rules: namespace.GetRules(mutation, s.caller), Version: pb.CommandVersion(s.version)}
 	switch planner.Result.Errno = namespace.ValidateMutation(mutation); {
 	case planner.Result.Errno != 0:
 	case namespace.ChangesEntries(mutation.Kind):
