@@ -122,7 +122,9 @@ func (o *operation) create(directory uint64, path string, node *Node) (entry Dir
 		if err := o.prepareCreate(x, directory, path, node); err != nil {
 			return err
 		}
-		entry, err = o.executeForEntry(x, 0)
+		if entry, err = o.executeForEntry(x, 0); err != nil {
+			o.forgetCreation(x.request.Mutation.Inode, x.request.Mutation.Name)
+		}
 		return err
 	})
 	return entry, err

@@ -148,9 +148,10 @@ func (t *creationTable) getListingCount(directory uint64, processID uint32) *ato
 	return &t.listingCounts[hashDirectory(directory, processID)>>32%creationSlotCount]
 }
 
-func (t *creationTable) getKey(processID uint32, mutation *pb.Mutation) (slot *atomic.Uint64, key uint64) {
-	key = (inode.HashName(mutation.Name) ^ hashDirectory(mutation.Inode, processID)) * hashMultiplier
-	return &t.keys[key>>32%creationSlotCount], key + t.getListingCount(mutation.Inode, processID).Load()
+// getKey returns a slot that depends only on the name, so that a rename by any process finds it.
+func (t *creationTable) getKey(processID uint32, directory uint64, name []byte) (slot *atomic.Uint64, key uint64) {
+	key = (inode.HashName(name) ^ hashDirectory(directory, 0)) * hashMultiplier
+	return &t.keys[key>>32%creationSlotCount], (key ^ hashDirectory(directory, processID)) + t.getListingCount(directory, processID).Load()
 }
 
 // WithProcessID returns a handle for the calls of one of several processes, as a mount needs. Zero stands for an unknown one. A file
@@ -167,8 +168,16 @@ func (f *FileSystem) WithProcessID(processID uint32) *FileSystem {
 
 func (o *operation) recordCreation(mutation *pb.Mutation) {
 	if o.options.processID != 0 {
-		slot, key := o.creations.Load().getKey(o.options.processID, mutation)
+		slot, key := o.creations.Load().getKey(o.options.processID, mutation.Inode, mutation.Name)
 		slot.Store(key)
+	}
+}
+
+// forgetCreation is for a name that may be that of another file, as after a rename or a failed creation.
+func (o *operation) forgetCreation(directory uint64, name []byte) {
+	if creations := o.creations.Load(); creations != nil {
+		slot, _ := creations.getKey(0, directory, name)
+		slot.Store(0)
 	}
 }
 
@@ -188,7 +197,7 @@ func (o *operation) describeRemoval(mutation *pb.Mutation, subdirectory uint64) 
 		return
 	}
 	if o.options.processID != 0 && mutation.Kind == pb.MutationKind_MUTATION_KIND_UNLINK {
-		slot, key := o.creations.Load().getKey(o.options.processID, mutation)
+		slot, key := o.creations.Load().getKey(o.options.processID, mutation.Inode, mutation.Name)
 		if mutation.IsTemporary = slot.Load() == key; mutation.IsTemporary {
 			return
 		}

@@ -127,6 +127,22 @@ func TestRestoreOfADirectoryOmitsTemporaryFiles(t *testing.T) {
 	})
 }
 
+func TestFileThatReplacesATemporaryOneIsRestored(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		first, second := u.WithProcessID(1), u.WithProcessID(2)
+		f.createAll(first, "shot/", "shot/frame", "shot/existing")
+		f.createAll(second, "shot/staged")
+		require.NoError(t, first.Rename(f.ctx, "shot/frame", "shot/staged"))
+		require.ErrorIs(t, getError(second.Create(f.ctx, "shot/existing", 0o644)), syscall.EEXIST)
+		require.NoError(t, second.Unlink(f.ctx, "shot/existing"))
+		require.NoError(t, second.Unlink(f.ctx, "shot/staged"))
+		f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{})
+		require.NoError(t, getError(u.Stat(f.ctx, "shot/existing")))
+		require.NoError(t, getError(u.Stat(f.ctx, "shot/staged")))
+	})
+}
+
 func TestRestoreFailsIfNamesOfTheRemovalHaveLeftTheTrash(t *testing.T) {
 	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})
