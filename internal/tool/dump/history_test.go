@@ -25,6 +25,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/tool/cut"
 	"github.com/mulberry-render-works/rangefs/internal/tool/fsck"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 	"github.com/mulberry-render-works/rangefs/snapshots"
 )
 
@@ -227,7 +228,7 @@ func TestFsckFindsPlantedFaults(t *testing.T) {
 		}
 
 		time.Sleep(usageDelay)
-		w.sendToRoot(&pb.Mutation{Kind: pb.MutationKind_MUTATION_KIND_CONTROL_CONTENTS, Inode: client.RootInode, ContentsControl: &pb.ContentsControl{ForgetUsageReports: true}})
+		w.reportToRoot(&pb.UsageReport{Directory: client.RootInode, Bytes: 1, InodeCount: 1})
 		w.requireProblem("source", fsck.KindAccounting, "rangefs quota recount source")
 		require.NoError(t, w.source.RecountUsage(ctx))
 		time.Sleep(usageDelay)
@@ -237,13 +238,14 @@ func TestFsckFindsPlantedFaults(t *testing.T) {
 	})
 }
 
-// sendToRoot sends a mutation that the client has no call for.
-func (w *world) sendToRoot(mutation *pb.Mutation) {
-	cluster, response := w.ConnectAdministrator(), new(pb.Response)
+// reportToRoot sends report as a server whose partition does not exist, and so never corrects it.
+func (w *world) reportToRoot(report *pb.UsageReport) {
+	pool := w.NewPool("reporter", rpc.RoleServer)
 	route, err := w.Admin.GetRoute(w.t.Context(), w.source.ID(), 0)
 	require.NoError(w.t, err)
-	request := &pb.Request{FileSystemId: w.source.ID(), Mutation: mutation, Credentials: &pb.Credentials{}, Session: &pb.Session{ClientId: 1, Sequence: 1, ObservedIndex: math.MaxUint32}}
-	_, err = router.NewCaller(cluster.Pool, cluster.Clock).Call(w.t.Context(), route.Entries[0], pb.Method_METHOD_MUTATE, request, response)
+	usage, response := &pb.UsageRequest{Sender: math.MaxUint32, Sequence: 1, Reports: []*pb.UsageReport{report}}, new(pb.Response)
+	request := &pb.Request{FileSystemId: w.source.ID(), Transaction: &pb.TransactionRequest{Usage: usage}}
+	_, err = router.NewCaller(pool, clock.Virtual{}).Call(w.t.Context(), route.Entries[0], pb.Method_METHOD_TRANSACTION, request, response)
 	require.NoError(w.t, err)
-	require.Equal(w.t, []any{pb.Status_STATUS_OK, uint32(0)}, []any{response.Status, response.Errno}, response.Message)
+	require.Equal(w.t, pb.Status_STATUS_OK, response.Status, response.Message)
 }
