@@ -22,6 +22,9 @@ const (
 	// maxSmallSpills bounds the objects of one append that other writers' need for space cuts short. A commit names at most
 	// inode.MaxChangedExtents objects.
 	maxSmallSpills = 120
+	// maxReserveSpills replaces it if only unfinished appends hold the space of a partition. The other half of the objects has room
+	// for almost 4 GiB, so these spills split no append of one system call.
+	maxReserveSpills = inode.MaxChangedExtents / 2
 )
 
 type batchKind int

@@ -198,10 +198,10 @@ func (s *FileSystem) addReferences(state *inodeState, count int) {
 	}
 }
 
-// freeSpace is that of inodeState for all inodes.
-func (s *FileSystem) freeSpace(isLastResort bool) (isReturning bool) {
-	for _, state := range s.listInodes() {
-		isReturning = state.freeSpace(isLastResort) || isReturning
+// freeSpace is that of inodeState for each of states.
+func freeSpace(states []*inodeState, maxSpills int) (isReturning bool) {
+	for _, state := range states {
+		isReturning = state.freeSpace(maxSpills) || isReturning
 	}
 	return isReturning
 }

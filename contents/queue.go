@@ -111,12 +111,12 @@ func (s *inodeState) getCommitterDone() <-chan struct{} {
 	return s.committerDone
 }
 
-// freeSpace starts whatever returns the buffer space of the inode, and reports whether some is about to return. Only isLastResort
-// exceeds maxSmallSpills.
-func (s *inodeState) freeSpace(isLastResort bool) bool {
+// freeSpace starts whatever returns the buffer space of the inode, and reports whether some is about to return. It spills only a record
+// with fewer than maxSpills objects.
+func (s *inodeState) freeSpace(maxSpills int) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.sealQueue(); s.record != nil && (isLastResort || len(s.record.uploads) < maxSmallSpills) {
+	if s.sealQueue(); s.record != nil && len(s.record.uploads) < maxSpills {
 		s.spillRecord()
 	}
 	return len(s.queue) > 0 || s.record != nil && slices.ContainsFunc(s.record.uploads, func(u *upload) bool {

@@ -3,6 +3,7 @@ package contents
 import (
 	"context"
 	"io/fs"
+	"math"
 	"slices"
 	"sync"
 )
@@ -101,11 +102,19 @@ func (s *inodeState) reserveSpace(ctx context.Context, count int64) error {
 		return fs.ErrClosed
 	}
 	for hasSpace := space.tryAcquire(s.partitionID, count); !hasSpace; {
-		if !fileSystem.freeSpace(false) {
+		states := fileSystem.listInodes()
+		isReturning := freeSpace(states, maxSmallSpills)
+		// The space of another partition may not return, since that may be unavailable.
+		states = slices.DeleteFunc(states, func(other *inodeState) bool { return other.partitionID != s.partitionID })
+		if !isReturning || !freeSpace(states, 0) {
 			if space.tryAcquire(s.partitionID, count) { // It has returned meanwhile.
 				break
 			}
-			fileSystem.freeSpace(true)
+			if isReturning {
+				freeSpace(states, maxReserveSpills)
+			} else {
+				freeSpace(fileSystem.listInodes(), math.MaxInt)
+			}
 		}
 		// A write that had its space before may start an append after that call, and no timer commits an unfinished append.
 		bounded, cancel := context.WithTimeout(ctx, fileSystem.config.CommitDelay)

@@ -1,6 +1,7 @@
 package contents_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -18,16 +19,22 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
+// startSeparatePartitions returns a directory whose partition keeps its majority without rootServers.
+func startSeparatePartitions(t *testing.T) (f *fixture, directory string, rootServers []*testcluster.Node) {
+	f = &fixture{Cluster: testcluster.Start(t, testcluster.Config{ServerCount: 8}), t: t, ctx: t.Context(), store: object.NewMemory()}
+	creator, _ := f.Dial(client.Config{})
+	root, err := creator.CreateFileSystem(f.ctx, fileSystemName, client.FileSystemOptions{OpenPartitions: 8})
+	require.NoError(t, err)
+	directory, rootServers, err = f.CreateDirectoryApartFromRoot(f.ctx, root)
+	require.NoError(t, err)
+	return f, directory, rootServers
+}
+
 func TestLostPartitionLeavesBufferSpaceForOthers(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const bound, length, frameCount = 16 << 20, 256 << 10, 20
-		f := &fixture{Cluster: testcluster.Start(t, testcluster.Config{ServerCount: 8}), t: t, ctx: t.Context(), store: object.NewMemory()}
-		creator, _ := f.Dial(client.Config{})
-		root, err := creator.CreateFileSystem(f.ctx, fileSystemName, client.FileSystemOptions{OpenPartitions: 8})
-		require.NoError(t, err)
-		directory, rootServers, err := f.CreateDirectoryApartFromRoot(f.ctx, root)
-		require.NoError(t, err)
+		f, directory, rootServers := startSeparatePartitions(t)
 		m, text := f.addMachine(contents.Config{MaxBufferedBytes: bound}), generateText(1, length)
 		var lostFiles []*contents.File
 		for index := range 4 {
@@ -60,6 +67,54 @@ func TestLostPartitionLeavesBufferSpaceForOthers(t *testing.T) {
 		}
 		require.NoError(t, errors.Join(<-result, m.Close(f.ctx)))
 		require.Zero(t, m.Statistics().BufferedBytes)
+	})
+}
+
+// appendBesideLostPartition makes several appends of partCount parts, and returns the timeout of a part.
+// They share the reserve, so each part is spilled to its own object.
+func appendBesideLostPartition(t *testing.T, partCount int) error {
+	const bound, partLength, logCount = 16 << 20, 64 << 10, 12
+	f, directory, rootServers := startSeparatePartitions(t)
+	m, part := f.addMachine(contents.Config{MaxBufferedBytes: bound}), []byte(generateText(1, partLength))
+	lost := f.open(m)
+	var logs []*contents.File
+	for index := range logCount {
+		log, err := m.OpenFile(f.ctx, fmt.Sprint(directory, "/log", index), os.O_RDWR|os.O_CREATE, 0o644)
+		require.NoError(t, err)
+		logs = append(logs, log)
+	}
+	for _, server := range rootServers {
+		server.Kill()
+	}
+	time.Sleep(5 * time.Second)
+	for offset := int64(0); offset < 2*bound && lost.WriteAt(f.withTimeout(time.Second), part, offset) == nil; offset += partLength {
+	}
+	for range partCount {
+		for _, log := range logs {
+			if err := log.AppendPart(f.withTimeout(time.Minute), part); err != nil {
+				require.ErrorIs(t, err, context.DeadlineExceeded)
+				require.Zero(t, m.Statistics().CommitCount)
+				return err
+			}
+		}
+	}
+	for _, log := range logs {
+		require.NoError(t, errors.Join(log.Append(f.ctx, nil), log.Sync(f.withTimeout(time.Minute))))
+		require.True(t, strings.Repeat(string(part), partCount) == f.read(log, 0, partCount*partLength+1))
+	}
+	require.EqualValues(t, logCount, m.Statistics().CommitCount, "each append takes one commit")
+	return nil
+}
+
+func TestLargeAppendsCompleteBesideALostPartition(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, appendBesideLostPartition(t, 150)) })
+}
+
+func TestKnownBugVeryLargeAppendsWaitForLostPartition(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.ExpectFailure(t, "large-appends-wait-for-lost-partition", appendBesideLostPartition(t, 600))
 	})
 }
 
