@@ -19,7 +19,8 @@ Each cell is the range of the runs. Later fixes state their costs in their own e
 | `rm -r` of them | 82 to 114 ms | 91 to 116 ms |
 | `trash restore` of them | 81 to 97 ms | 101 to 109 ms |
 
-Frame output has not changed beyond the noise. Two costs are clear:
+At fbeb70bb, which also has the changes to transactions, `rangefs bench --local --rate 0 --duration 10s` on 32 cores gave 15,198 to 16,918 frames/s, against 16,016 to 17,323.
+Each of its three runs was 1 to 7% slower than the one before it, so a small cost is probable. Two costs are clear:
 
 - Random reads take about 1.7 times as long. The probable cause, which no profile has confirmed, is the goroutine on which each read of the storage now runs, so that
   a [hung storage](storage-errors.md) does not hold its caller.

@@ -14,7 +14,8 @@ A recount discards the extra links and relies on its scan, which misses a name t
 
 ## Fix
 
-A rename within a directory counts as a claim of that directory. Of several names in one directory that are all renamed behind the scan, it still records only one.
+A rename within a directory counts as a claim of that directory. That alone still missed a `link` and an `unlink` in one directory, so a recount now keeps the extra links.
+Each has an epoch, and one that no claim has confirmed is used last. A count that a recovery has left too high in a directory that still has a name is not lowered.
 
 ## Cost
 

@@ -12,7 +12,7 @@ import (
 // Each linked inode that is no directory is charged to one directory that has a name for it:
 //
 //	tableCharges:    number -> varint: number - directory | uvarint, unless zero: the charge epoch, or guessedEpoch
-//	tableExtraLinks: number, directory -> uvarint: its further names there
+//	tableExtraLinks: number, directory -> uvarint: its further names there | uvarint, unless zero: the latest charge epoch with one
 //
 // An inode from before version 3 or from a dump has no row until the scan of usagescan.go has claimed it. A claim may be older
 // than a rename, so it replaces only a charge of an earlier epoch, which no rename since the start of the recount has written.
@@ -139,39 +139,63 @@ func (t *Tables) chargeRelink(step *pb.Step, attributes *inode.Attributes) {
 	t.moveCharge(number, attributes.Size, former, directory)
 }
 
-func (t *Tables) countExtraLinks(number, directory uint64) uint64 {
+func decodeExtraLinks(row []byte) (count, epoch uint64) {
+	count, size := binary.Uvarint(row)
+	epoch, _ = binary.Uvarint(row[size:])
+	return count, epoch
+}
+
+func (t *Tables) getExtraLinks(number, directory uint64) (count, epoch uint64) {
 	key := encodePair(number, directory)
-	count, _ := binary.Uvarint(t.getValue(tableExtraLinks, key[:]))
-	return count
+	return decodeExtraLinks(t.getValue(tableExtraLinks, key[:]))
+}
+
+func (t *Tables) putExtraLinks(number, directory, count, epoch uint64) {
+	key, row := encodePair(number, directory), binary.AppendUvarint(nil, count)
+	if epoch != 0 {
+		row = binary.AppendUvarint(row, epoch)
+	}
+	t.writeRow(tableExtraLinks, key[:], rowValue{row, count > 0})
 }
 
 // addExtraLinks reports false, and changes nothing, if the count would become negative.
 func (t *Tables) addExtraLinks(number, directory uint64, delta int64) bool {
-	key, count := encodePair(number, directory), t.countExtraLinks(number, directory)
+	count, epoch := t.getExtraLinks(number, directory)
 	if int64(count)+delta < 0 {
 		return false
 	}
-	count += uint64(delta)
-	t.writeRow(tableExtraLinks, key[:], rowValue{binary.AppendUvarint(nil, count), count > 0})
+	if delta > 0 {
+		epoch = t.contents.ChargeEpoch
+	}
+	t.putExtraLinks(number, directory, count+uint64(delta), epoch)
 	return true
 }
 
 // takeExtraLink removes one further name of an inode, and returns its directory. That is zero if none is known.
+// A row of an earlier epoch comes last: either a recovery has lost its name, or the scan has not found it yet.
 func (t *Tables) takeExtraLink(number uint64) (directory uint64) {
 	key := encodeNumber(number)
 	var cursor btree.Cursor
-	if cursor.Seek(t.trees[tableExtraLinks], key[:]); !isAtPrefix(&cursor, key[:]) {
-		return 0
+	for cursor.Seek(t.trees[tableExtraLinks], key[:]); isAtPrefix(&cursor, key[:]); cursor.Next() {
+		directory = decodeNumber(cursor.Key()[numberSize:])
+		if _, epoch := decodeExtraLinks(cursor.Value()); epoch == t.contents.ChargeEpoch {
+			break
+		}
 	}
-	directory = decodeNumber(cursor.Key()[numberSize:])
-	t.addExtraLinks(number, directory, -1)
+	if directory != 0 {
+		t.addExtraLinks(number, directory, -1)
+	}
 	return directory
 }
 
 // applyClaim may be repeated, and may follow a change of the claim's dentry.
 func (t *Tables) applyClaim(claim *pb.UsageClaim) {
 	attributes, _ := t.GetInode(claim.Inode)
-	charged, knownCount := t.getCharge(claim.Inode), t.countExtraLinks(claim.Inode, claim.Directory)
+	charged := t.getCharge(claim.Inode)
+	knownCount, epoch := t.getExtraLinks(claim.Inode, claim.Directory)
+	if knownCount > 0 && epoch != t.contents.ChargeEpoch {
+		t.putExtraLinks(claim.Inode, claim.Directory, knownCount, t.contents.ChargeEpoch)
+	}
 	if charged == claim.Directory {
 		knownCount++
 	}
@@ -182,7 +206,10 @@ func (t *Tables) applyClaim(claim *pb.UsageClaim) {
 	case charged == 0:
 		t.moveCharge(claim.Inode, attributes.Size, 0, claim.Directory)
 	case !t.isChargeConfirmed(claim.Inode):
-		t.addExtraLinks(claim.Inode, claim.Directory, -1) // A link since the start of the recount has recorded this name.
+		if charged != claim.Directory && t.addExtraLinks(claim.Inode, claim.Directory, -1) { // The two names exchange their roles.
+			count, epoch := t.getExtraLinks(claim.Inode, charged)
+			t.putExtraLinks(claim.Inode, charged, count+1, epoch)
+		}
 		t.putCharge(claim.Inode, claim.Directory, t.contents.ChargeEpoch)
 		t.moveCharge(claim.Inode, attributes.Size, charged, claim.Directory)
 		t.markUsageChange(claim.Directory, 0, Usage{})

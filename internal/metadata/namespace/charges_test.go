@@ -32,3 +32,35 @@ func TestRecountKeepsALinkThatIsRenamedBehindItsScan(t *testing.T) {
 		}
 	}
 }
+
+func TestRecountKeepsANameThatIsLinkedAndUnlinkedBehindItsScan(t *testing.T) {
+	const number, work, publish = 9, 7, 8
+	for _, test := range []struct{ relinked, other uint64 }{{publish, work}, {work, publish}} {
+		tables := newScannedTables(t)
+		relink := func(delta int32, formerParent, newParent uint64) {
+			tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_RELINK_INODE, Inode: number, LinkDelta: delta, FormerParent: formerParent, NewParent: newParent}, 1)
+		}
+		file := inode.Attributes{Mode: syscall.S_IFREG, LinkCount: 1, Size: 10}
+		tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_CREATE_INODE, Inode: number, Attributes: file.Append(nil), NewParent: work}, 1)
+		relink(1, 0, publish)
+		tables.forgetUsageReports()
+		relink(1, 0, test.relinked)
+		relink(-1, test.relinked, 0)
+		tables.applyClaim(&pb.UsageClaim{Inode: number, Directory: test.other})
+		relink(-1, test.other, 0)
+		require.Equal(t, []Usage{{}, {10, 1}}, []Usage{tables.GetUsage(test.other), tables.GetUsage(test.relinked)}, "%+v", test)
+	}
+}
+
+func TestRecountPrefersAClaimedNameToALostOne(t *testing.T) {
+	const number, lost, work, publish = 9, 6, 7, 8
+	tables := newScannedTables(t)
+	file := inode.Attributes{Mode: syscall.S_IFREG, LinkCount: 1, Size: 10}
+	tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_CREATE_INODE, Inode: number, Attributes: file.Append(nil), NewParent: work}, 1)
+	tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_RELINK_INODE, Inode: number, LinkDelta: 1, NewParent: lost}, 1)
+	tables.forgetUsageReports()
+	tables.applyClaim(&pb.UsageClaim{Inode: number, Directory: work})
+	tables.applyClaim(&pb.UsageClaim{Inode: number, Directory: publish})
+	tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_RELINK_INODE, Inode: number, LinkDelta: -1, FormerParent: work}, 1)
+	require.Equal(t, []Usage{{}, {10, 1}}, []Usage{tables.GetUsage(lost), tables.GetUsage(publish)})
+}

@@ -108,7 +108,6 @@ func (t *Tables) forgetUsageReports() {
 		return
 	}
 	t.editContentsState().ChargeEpoch++
-	t.deleteRows(tableExtraLinks)
 	t.StartUsageScan() // The recount may fail before its second phase.
 }
 
