@@ -31,6 +31,8 @@ type OpenOptions struct {
 	Info *client.FileInfo
 	// IsAuthorized states that the caller has checked the permissions, or has created the file.
 	IsAuthorized bool
+	// AllowsDeleted makes the open succeed if the inode was deleted after Info was read, as if the deletion had followed it.
+	AllowsDeleted bool
 }
 
 // OpenInode opens the regular file with the inode number. The File sees every commit that has ended before the call.
@@ -70,7 +72,11 @@ func (s *FileSystem) openInode(ctx context.Context, name string, number uint64, 
 	}
 	state, recentVersion := s.acquireInode(number, generation)
 	file := state.addHandle(name, options)
+	isAllowedDeletion := func(err error) bool { return options.AllowsDeleted && info != nil && errors.Is(err, syscall.ESTALE) }
 	err := state.prepareView(ctx, info, recentVersion)
+	if isAllowedDeletion(err) {
+		err = state.setDeletedView(ctx, *info)
+	}
 	if err == nil && !options.IsAuthorized {
 		credentials, attributes := file.metadata.Credentials(), state.getView().info.Attributes
 		if info != nil {
@@ -87,7 +93,9 @@ func (s *FileSystem) openInode(ctx context.Context, name string, number uint64, 
 	case file.isWritable() && options.Flag&os.O_APPEND == 0:
 		// An outage can begin before the first write. If the close gives up, only the extents show what others have written since.
 		if _, isUnknown := state.getView().extents.findUnknown(0, 1); isUnknown {
-			err = state.fetchExtents(ctx, 0)
+			if err = state.fetchExtents(ctx, 0); isAllowedDeletion(err) {
+				err = nil
+			}
 		}
 	}
 	if err != nil {
@@ -134,6 +142,21 @@ func (s *inodeState) prepareView(ctx context.Context, info *client.FileInfo, rec
 		return nil
 	}
 	return s.refresh(ctx, ticket)
+}
+
+// setDeletedView is prepareView for an inode that no server has. The later of info and the view is its last known state.
+func (s *inodeState) setDeletedView(ctx context.Context, info client.FileInfo) error {
+	if err := s.lockRequests(ctx); err != nil {
+		return err
+	}
+	defer s.unlockRequests()
+	r := s.beginRequest()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.view == nil || s.view.info.Attributes.ChangeTime < info.Attributes.ChangeTime {
+		s.setView(r, s.view.withInfo(info), info.Contents.Version)
+	}
+	return nil
 }
 
 // OpenFile opens a regular file as os.OpenFile does, and checks the permissions of the FileSystem's credentials. Only its

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os"
 	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
-	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents"
 )
 
@@ -134,8 +132,8 @@ func (f *fileSystem) takeLoss(number uint64) error {
 	return f.contents.TakeLoss(number)
 }
 
-func (f *fileSystem) openWriter(ctx context.Context, file *openFile, info *client.FileInfo, appendFlag int) (*writer, error) {
-	opened, err := f.openContents(ctx, file.number, info, os.O_RDWR|appendFlag)
+func (f *fileSystem) openWriter(ctx context.Context, file *openFile, options contents.OpenOptions) (*writer, error) {
+	opened, err := f.openContents(ctx, file.number, options)
 	if err != nil {
 		return nil, err
 	}

@@ -113,7 +113,9 @@ func (f *fileSystem) openInode(c call, number uint64, name string, flags uint32,
 
 // attachContents gives the view of file the state info, and handle a writer.
 func (f *fileSystem) attachContents(c call, file *openFile, info *client.FileInfo, handle uint64, flags uint32) error {
-	opened, err := f.openContents(c.ctx, file.number, info, os.O_RDONLY)
+	// The ESTALE of a retry would reach the program, and the file had the name during its system call.
+	options := contents.OpenOptions{Flag: os.O_RDONLY, Info: info, AllowsDeleted: c.nodeID == file.number && c.isPathRetry()}
+	opened, err := f.openContents(c.ctx, file.number, options)
 	if err != nil {
 		return err
 	}
@@ -130,18 +132,18 @@ func (f *fileSystem) attachContents(c call, file *openFile, info *client.FileInf
 	if !isWritable(flags) {
 		return nil
 	}
-	w, err := f.openWriter(c.ctx, file, info, int(flags&syscall.O_APPEND))
+	options.Flag, options.Info = os.O_RDWR|int(flags&syscall.O_APPEND), info
+	w, err := f.openWriter(c.ctx, file, options)
 	if err == nil {
 		f.writers.put(handle, w)
 	}
 	return err
 }
 
-// openContents makes no request unless info is nil, or flag allows an overwrite. The caller has checked the permissions.
-func (f *fileSystem) openContents(ctx context.Context, number uint64, info *client.FileInfo, flag int) (*contents.File, error) {
-	options := contents.OpenOptions{Flag: flag, Info: info, IsAuthorized: true}
-	if info != nil {
-		options.Generation = info.Contents.Generation
+// openContents makes no request unless options.Info is nil, or options.Flag allows an overwrite. The caller has checked the permissions.
+func (f *fileSystem) openContents(ctx context.Context, number uint64, options contents.OpenOptions) (*contents.File, error) {
+	if options.IsAuthorized = true; options.Info != nil {
+		options.Generation = options.Info.Contents.Generation
 	}
 	return f.contents.OpenInode(ctx, number, options)
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/mulberry-render-works/rangefs/contents"
 )
 
 // closeConcurrency bounds the files that are closed at once, each of which can block a thread.
@@ -86,7 +88,7 @@ func (f *fileSystem) closeFile(file *openFile) error {
 	// The lock follows the last write.
 	err := f.lockFile(ctx, file.number, func(*openFile) (err error) {
 		if shared := file.contents.Load(); shared != nil && file.hadWriter.Load() {
-			w, err = f.openWriter(ctx, file, new(shared.Info()), os.O_APPEND)
+			w, err = f.openWriter(ctx, file, contents.OpenOptions{Flag: os.O_RDWR | os.O_APPEND, Info: new(shared.Info())})
 		}
 		return err
 	})

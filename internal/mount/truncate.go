@@ -83,7 +83,7 @@ func (f *fileSystem) openTruncated(ctx context.Context, c call, number uint64) (
 	if lookup := &c.thread.lookup; lookup.number == number {
 		info = lookup.attributes.getInfo(number)
 	}
-	opened, err := f.openContents(ctx, number, info, os.O_RDONLY)
+	opened, err := f.openContents(ctx, number, contents.OpenOptions{Flag: os.O_RDONLY, Info: info})
 	if err == nil && number == c.nodeID && isOtherGeneration(f.inodes.get(number).generation, opened.Info().Contents.Generation) {
 		opened.Release()
 		return nil, syscall.ESTALE
