@@ -263,6 +263,7 @@ func (n *Node) NewHost(factory func(*multiraft.Group, *pb.GroupDescriptor) multi
 		CheckpointBytesPerSecond: int(cmp.Or(n.StoreTuning.CheckpointBytesPerSecond, store.DefaultCheckpointBytesPerSecond)),
 
 		AwaitsMembershipConfirmation: n.role == rpc.RoleServer,
+		AppliesPromptly:              n.role == rpc.RoleManager,
 		QueryWitness:                 n.queryRefusingPeer,
 		ObserveApply:                 n.ObserveApply,
 	})

@@ -37,6 +37,8 @@ type Config struct {
 	// AwaitsMembershipConfirmation starts each stored replica in the state of Group.MayBeDiscarded, and makes the
 	// catch-up after a reboot await SetRecordedReplicas.
 	AwaitsMembershipConfirmation bool
+	// AppliesPromptly makes followers accept each commit index, so that their logs store it with the next entry.
+	AppliesPromptly bool
 	// QueryWitness, unless nil, is called for a peer that closed a connection without a heartbeat, as it does if it
 	// knows that this store's disk is old. It may block until ctx ends.
 	QueryWitness func(ctx context.Context, peer *rpc.Peer)

@@ -107,7 +107,7 @@ func (g *Group) stepFromLeader(b *groupBatch, m *message) {
 // deferCommit hides the commit index of an append until followerApplyCount entries can apply or a tick has passed.
 // A follower answers no request from its state. See journal/peak-latency.md.
 func (g *Group) deferCommit(m *message) {
-	if !g.isCommitDue && !g.needsCatchUp.Load() && m.commit < g.commitIndex+followerApplyCount && mayDeferCommit(m.raft.Entries) {
+	if !g.isCommitDue && !g.host.config.AppliesPromptly && !g.needsCatchUp.Load() && m.commit < g.commitIndex+followerApplyCount && mayDeferCommit(m.raft.Entries) {
 		m.commit = min(m.commit, g.commitIndex)
 	} else {
 		g.isCommitDue = false
