@@ -65,6 +65,23 @@ func TestFsckComparesReplicasThatMove(t *testing.T) {
 	})
 }
 
+func TestFsckWaitsForTheRootOfANewFileSystem(t *testing.T) {
+	runWorld(t, setup{}, func(t *testing.T, w *world) {
+		created := make(chan error, 1)
+		go func() {
+			_, err := w.access.Admin.CreateFileSystem(t.Context(), "show", &pb.FileSystemSettings{OpenPartitions: 2})
+			created <- err
+		}()
+		for isListed := false; !isListed; time.Sleep(10 * time.Microsecond) {
+			report, err := fsck.Check(t.Context(), w.access, fsck.Options{})
+			require.NoError(t, err)
+			require.Empty(t, report.Problems)
+			isListed = report.FileSystemCount > 0
+		}
+		require.NoError(t, <-created)
+	})
+}
+
 func TestDeadServersAreRepairedWithoutAnOperator(t *testing.T) {
 	s := setup{cluster: testcluster.Config{ServerCount: 7}}
 	s.cluster.Manager.RepairDelay = 5 * time.Second

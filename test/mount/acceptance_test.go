@@ -263,6 +263,8 @@ func (r *modelRun) losePower(random *rand.Rand) {
 type volatileStorage struct {
 	// syncGate delays each sync while it is held exclusively.
 	syncGate sync.RWMutex
+	// renameMutex keeps a power loss from missing an object that is being renamed.
+	renameMutex sync.Mutex
 	// isLost maps the path of each unsynced object to whether a power loss has emptied it.
 	isLost       sync.Map
 	deletedCount atomic.Int64
@@ -286,6 +288,8 @@ func mountVolatileStorage(t *testing.T, directory string) *volatileStorage {
 }
 
 func (s *volatileStorage) losePower() {
+	s.renameMutex.Lock()
+	defer s.renameMutex.Unlock()
 	for path := range s.isLost.Range {
 		s.isLost.Store(path, true)
 		_ = os.Truncate(path.(string), 0) // A sweep may have deleted it.
@@ -305,6 +309,19 @@ func (n *volatileNode) Create(ctx context.Context, name string, flags, mode uint
 		n.storage.isLost.Store(path, false)
 	}
 	return n.LoopbackNode.Create(ctx, name, flags, mode, out)
+}
+
+func (n *volatileNode) Rename(ctx context.Context, name string, newParent gofuse.InodeEmbedder, newName string, flags uint32) syscall.Errno {
+	n.storage.renameMutex.Lock()
+	defer n.storage.renameMutex.Unlock()
+	target := newParent.(*volatileNode)
+	errno := n.LoopbackNode.Rename(ctx, name, target, newName, flags)
+	if errno == 0 {
+		if isLost, isUnsynced := n.storage.isLost.LoadAndDelete(n.getPath(name)); isUnsynced {
+			n.storage.isLost.Store(target.getPath(newName), isLost)
+		}
+	}
+	return errno
 }
 
 func (n *volatileNode) Fsync(context.Context, gofuse.FileHandle, uint32) syscall.Errno {

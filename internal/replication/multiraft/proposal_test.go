@@ -63,7 +63,7 @@ func TestAppendOfAMemberChangeKeepsItsCommitIndex(t *testing.T) {
 	for entryType, expected := range map[raftpb.EntryType]uint64{raftpb.EntryNormal: 10, raftpb.EntryConfChange: 12, raftpb.EntryConfChangeV2: 12} {
 		m := &message{commit: 12}
 		m.raft.Entries = []*raftpb.Entry{{}, {Type: entryType.Enum()}}
-		(&Group{commitIndex: 10}).deferCommit(m)
+		(&Group{host: &Host{}, commitIndex: 10}).deferCommit(m)
 		require.Equal(t, expected, m.commit, entryType)
 	}
 }

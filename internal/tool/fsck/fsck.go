@@ -27,6 +27,8 @@ const (
 	fileSystemParallelism = 4
 	// strayTimeout exceeds the silence after which a server counts as down, and its replicas are no longer listed.
 	strayTimeout, strayPollInterval = 5 * time.Second, 250 * time.Millisecond
+	// creationTimeout bounds the wait for the first partition of a file system.
+	creationTimeout, creationPollInterval = 10 * time.Second, 250 * time.Millisecond
 )
 
 // Kind classifies a problem.
@@ -214,6 +216,13 @@ func listFileSystems(ctx context.Context, cluster cut.Cluster, options Options) 
 
 func takeCut(ctx context.Context, cluster cut.Cluster, findings *findings) (*cut.Cut, error) {
 	taken, err := cut.Take(ctx, cluster, findings.fileSystemID)
+	// The managers list a new file system before its route has the root's partition.
+	for deadline := time.Now().Add(creationTimeout); err == nil && len(taken.Parts) == 0 && time.Now().Before(deadline); {
+		taken.Close()
+		if err = clock.Sleep(ctx, creationPollInterval); err == nil {
+			taken, err = cut.Take(ctx, cluster, findings.fileSystemID)
+		}
+	}
 	if err == nil {
 		findings.update(func(report *Report) {
 			report.PauseMilliseconds = max(report.PauseMilliseconds, float64(taken.Pause)/float64(time.Millisecond))
