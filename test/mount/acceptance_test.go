@@ -263,8 +263,8 @@ func (r *modelRun) losePower(random *rand.Rand) {
 type volatileStorage struct {
 	// syncGate delays each sync while it is held exclusively.
 	syncGate sync.RWMutex
-	// renameMutex keeps a power loss from missing an object that is being renamed.
-	renameMutex sync.Mutex
+	// lossMutex makes a power loss atomic with respect to renames and syncs.
+	lossMutex sync.Mutex
 	// isLost maps the path of each unsynced object to whether a power loss has emptied it.
 	isLost       sync.Map
 	deletedCount atomic.Int64
@@ -288,8 +288,8 @@ func mountVolatileStorage(t *testing.T, directory string) *volatileStorage {
 }
 
 func (s *volatileStorage) losePower() {
-	s.renameMutex.Lock()
-	defer s.renameMutex.Unlock()
+	s.lossMutex.Lock()
+	defer s.lossMutex.Unlock()
 	for path := range s.isLost.Range {
 		s.isLost.Store(path, true)
 		_ = os.Truncate(path.(string), 0) // A sweep may have deleted it.
@@ -312,8 +312,8 @@ func (n *volatileNode) Create(ctx context.Context, name string, flags, mode uint
 }
 
 func (n *volatileNode) Rename(ctx context.Context, name string, newParent gofuse.InodeEmbedder, newName string, flags uint32) syscall.Errno {
-	n.storage.renameMutex.Lock()
-	defer n.storage.renameMutex.Unlock()
+	n.storage.lossMutex.Lock()
+	defer n.storage.lossMutex.Unlock()
 	target := newParent.(*volatileNode)
 	errno := n.LoopbackNode.Rename(ctx, name, target, newName, flags)
 	if errno == 0 {
@@ -327,6 +327,8 @@ func (n *volatileNode) Rename(ctx context.Context, name string, newParent gofuse
 func (n *volatileNode) Fsync(context.Context, gofuse.FileHandle, uint32) syscall.Errno {
 	n.storage.syncGate.RLock()
 	defer n.storage.syncGate.RUnlock()
+	n.storage.lossMutex.Lock()
+	defer n.storage.lossMutex.Unlock()
 	if isLost, _ := n.storage.isLost.LoadAndDelete(n.getPath("")); isLost == true || n.storage.failsSyncs.Load() {
 		return syscall.EIO
 	}
