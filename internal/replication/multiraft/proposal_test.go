@@ -71,7 +71,7 @@ func TestAppendOfAMemberChangeKeepsItsCommitIndex(t *testing.T) {
 func TestLargeAppendKeepsItsCommitIndex(t *testing.T) {
 	m := &message{commit: 12}
 	m.raft.Entries = []*raftpb.Entry{{Data: make([]byte, maxInlineBytes)}}
-	(&Group{commitIndex: 10}).deferCommit(m)
+	(&Group{host: &Host{}, commitIndex: 10}).deferCommit(m)
 	require.EqualValues(t, 12, m.commit)
 }
 
