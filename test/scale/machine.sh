@@ -20,7 +20,7 @@ set -euo pipefail
 # ECHO_PEERS has HOST:PORT of the other machines' recorders, separated by spaces. The port is BASE_PORT + 9.
 : "${ECHO_PEERS:=}" "${SERVER_FLAGS:=}" "${MANAGER_FLAGS:=}" "${BENCH_FLAGS:=}"
 export PATH=$PROGRAM_DIRECTORY:$PATH RANGEFS_TLS_DIR=$PROGRAM_DIRECTORY/admin-tls
-readonly file_system_prefix=bench-t50000 start_directory=bench-t50000-00:/start-time/$RUN_NAME
+readonly file_system_prefix=bench-t50000-trash start_directory=bench-t50000-trash-00:/start-time/$RUN_NAME
 readonly run_directory=$OUTPUT_DIRECTORY/$RUN_NAME process_file=$DATA_DIRECTORY/process-ids.txt metrics_file=$DATA_DIRECTORY/metrics-addresses.txt
 mkdir -p "$run_directory" "$DATA_DIRECTORY"
 touch "$process_file" "$metrics_file"
@@ -116,7 +116,7 @@ load) # SHARD_INDEX SHARD_COUNT
   wait_until read_start_time
   # shellcheck disable=SC2086
   rangefs bench --clients "$CLIENT_COUNT" --rate "$FRAME_RATE" --expected-rate "$PREFILL_RATE" --duration "${DURATION_SECONDS}s" \
-    --file-systems "$FILE_SYSTEM_COUNT" --round-trip "$ROUND_TRIP" --seed "$start_time" --shard "$2/$3" --start-at "$start_time" --json $BENCH_FLAGS \
+    --file-systems "$FILE_SYSTEM_COUNT" --round-trip "$ROUND_TRIP" --seed "$start_time" --shard "$2/$3" --start-at "$start_time" --trash --json $BENCH_FLAGS \
     >"$run_directory/shard.json" 2>"$run_directory/bench.log"
   ;;
 stalls) # SECOND STALLS_SECONDS [PARTITIONS_PER_SERVER]

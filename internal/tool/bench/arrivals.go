@@ -7,11 +7,16 @@ import (
 )
 
 // An open loop has at most max(minOutstandingLimit, outstandingPerClient × clients) tasks in progress.
-// Later arrivals wait, and their first call includes that wait.
+// Later arrivals wait, and their first call includes that wait. The bound only protects the generator's memory: at
+// the main job's 50 frames/s for each client, it closes the loop once a task takes 2 s.
 const (
-	outstandingPerClient = 16
+	outstandingPerClient = 100
 	minOutstandingLimit  = 1024
 )
+
+func getOutstandingLimit(clientCount int) int {
+	return max(minOutstandingLimit, outstandingPerClient*clientCount)
+}
 
 // runClosedLoop keeps one task per client in progress until loadEnd, and waits for the last.
 func (g *generator) runClosedLoop(ctx context.Context) {
@@ -34,7 +39,7 @@ func (g *generator) runOpenLoop(ctx context.Context, start time.Duration) error 
 		return err
 	}
 	defer timer.Close()
-	workers := taskWorkers{limit: make(chan struct{}, max(minOutstandingLimit, outstandingPerClient*g.Clients.Count))}
+	workers := taskWorkers{limit: make(chan struct{}, getOutstandingLimit(g.Clients.Count))}
 	defer workers.close()
 	// An arrival that is still waiting for a goroutine at this deadline is skipped.
 	const gracePeriod = time.Second

@@ -2,9 +2,11 @@ package bench
 
 import (
 	"encoding/json"
+	"log"
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -158,4 +160,17 @@ func FuzzDecoders(f *testing.F) {
 			digest.check(func(_ int, first, last uint64) { require.LessOrEqual(t, first, last+1) })
 		}
 	})
+}
+
+func TestProblemLogHasTheFirstErrorsAndWrongAnswers(t *testing.T) {
+	var output strings.Builder
+	r := newRecorder(&Settings{Duration: time.Second}, findWorkload(workloadFrames))
+	r.problemLog = log.New(&output, "", 0)
+	for range 2 * maxLoggedProblemCount {
+		r.recordError(0, "timeout")
+	}
+	r.recordWrongAnswer(0, "lost file")
+	require.Equal(t, maxLoggedProblemCount+1, strings.Count(output.String(), "\n"))
+	require.Contains(t, output.String(), "error 1: timeout\n")
+	require.Contains(t, output.String(), "wrong answer 1: lost file\n")
 }

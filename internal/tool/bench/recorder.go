@@ -1,10 +1,14 @@
 package bench
 
 import (
+	"log"
 	"sync"
 	"sync/atomic"
 	"time"
 )
+
+// maxLoggedProblemCount bounds the lines that one generator writes to its problemLog.
+const maxLoggedProblemCount = 100
 
 // operation is the type of a call.
 type operation uint8
@@ -70,6 +74,8 @@ type recorder struct {
 
 	problemMutex sync.Mutex
 	problems     Problems
+	// problemLog, if set, receives errors and wrong answers as they occur. The report has only a few, without their times.
+	problemLog *log.Logger
 }
 
 func newRecorder(settings *Settings, w *workload) *recorder {
@@ -116,6 +122,7 @@ func (r *recorder) recordError(instant time.Duration, description string) {
 	r.problemMutex.Lock()
 	defer r.problemMutex.Unlock()
 	r.problems.addError(description)
+	r.logProblem("error", r.problems.ErrorCount, description)
 }
 
 func (r *recorder) recordWrongAnswer(instant time.Duration, description string) {
@@ -125,6 +132,13 @@ func (r *recorder) recordWrongAnswer(instant time.Duration, description string) 
 	r.problemMutex.Lock()
 	defer r.problemMutex.Unlock()
 	r.problems.addWrongAnswer(description)
+	r.logProblem("wrong answer", r.problems.WrongAnswerCount, description)
+}
+
+func (r *recorder) logProblem(kind string, number uint64, description string) {
+	if r.problemLog != nil && number <= maxLoggedProblemCount {
+		r.problemLog.Printf("%s %d: %s", kind, number, description)
+	}
 }
 
 // buildMeasurement returns what has been recorded. No task may run concurrently.

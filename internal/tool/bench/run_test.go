@@ -151,7 +151,9 @@ func TestOverloadMissesTheLimitsWithoutFailing(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		model := newModelCluster()
-		config := newTestConfig(workloadFrames, 2000, time.Second)
+		const excessCount = 1000
+		config := newTestConfig(workloadFrames, 0, time.Second)
+		config.Rate = float64(getOutstandingLimit(config.ClientCount) + excessCount)
 		config.OnPhase = func(phase Phase) {
 			if phase == PhaseMeasurement {
 				model.stallEnd = time.Now().Add(5 * time.Second)
@@ -161,7 +163,7 @@ func TestOverloadMissesTheLimitsWithoutFailing(t *testing.T) {
 		requireNoProblem(t, report)
 		require.False(t, report.IsWithinLimits)
 		require.Equal(t, "skipped tasks", report.Limits[2].Name)
-		require.InDelta(t, 2000-minOutstandingLimit, report.Limits[2].Value, 200)
+		require.InDelta(t, excessCount, report.Limits[2].Value, 200)
 	})
 }
 

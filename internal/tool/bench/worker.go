@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log"
 	"os"
 	"os/exec"
 	"runtime"
@@ -84,6 +85,7 @@ func RunWorker(ctx context.Context, input io.Reader, output io.Writer) error {
 	}
 	g := newGenerator(assignment.Plan, target)
 	defer g.Close()
+	g.recorder.problemLog = log.New(os.Stderr, "", log.LstdFlags|log.Lmicroseconds|log.LUTC)
 	serveSteps(ctx, g, decoder, json.NewEncoder(output))
 	return nil
 }
