@@ -69,6 +69,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [Slow servers](slow-servers.md)
 - [Stalls when a zone is lost and when it returns](returning-servers.md)
 - [The whole sequence on 1,000 machines](thousand-machines.md)
+- [The peak on 400 servers, with overload and cold starts fixed](peak-on-400-servers.md)
 - [Memory and disk under churn](churn-steady-state.md)
 - [Limits and blocks of clients](client-control.md)
 
