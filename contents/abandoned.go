@@ -17,7 +17,7 @@ import (
 
 // departure is the instant from which a writer no longer waits for its writes. Its job may then run again on another machine.
 type departure struct {
-	// base is the view at that instant, with the later commits of this FileSystem.
+	// base is the view at that instant with inodeState.lastKnownExtents, and with the later commits of this FileSystem.
 	base *view
 	// handles get the error if writes are dropped.
 	handles []*handle
@@ -43,8 +43,9 @@ func (e *supersededError) Unwrap() error { return syscall.EIO }
 // belong to no one handle. It requires mutex.
 func (s *inodeState) abandonWrites(writer *handle, includesWriteBack func(*batch) bool) {
 	s.sealQueue()
-	own := &departure{base: s.view, handles: []*handle{writer}}
-	shared := &departure{base: s.view, handles: slices.Collect(maps.Keys(s.handles))}
+	base := &view{s.view.info, s.lastKnownExtents}
+	own := &departure{base: base, handles: []*handle{writer}}
+	shared := &departure{base: base, handles: slices.Collect(maps.Keys(s.handles))}
 	for _, b := range s.queue {
 		owner, added := writer, own
 		if b.kind == kindMerge {
@@ -61,7 +62,7 @@ func (s *inodeState) abandonWrites(writer *handle, includesWriteBack func(*batch
 }
 
 // advanceDepartures adds a change of this FileSystem to the bases, and returns their count. source is nil unless the change has copied
-// bytes from that view, as a merge and a compaction do. It requires mutex.
+// bytes from that view, as a merge does. It requires mutex.
 func (s *inodeState) advanceDepartures(change *client.ExtentChange, result client.FileInfo, source *view) int {
 	var advanced []*departure
 	for _, b := range s.queue {
@@ -112,6 +113,9 @@ func (b *batch) listWrittenRanges(extents []client.Extent) (ranges []writtenRang
 // restrictAbandonedWrites removes from p each abandoned write that conflicts with a change after its writer's departure. After one
 // conflict it also removes those of that writer which would extend the file, since they would follow the output of the retry.
 func (c *commit) restrictAbandonedWrites(p *plan, current conditions) error {
+	if c.sources == nil {
+		c.sources = map[uint64]extentList{}
+	}
 	departures := current.departures
 	ranges, isAppend := c.batch.listWrittenRanges(p.change.Extents), p.change.Kind == client.ExtentAppend
 	// A merge omits what a truncation has removed, so its ranges do not show that.
@@ -181,27 +185,52 @@ func (c *commit) findConflict(base, v *view, written client.ByteRange) (bool, er
 	if err := c.requireExtents(v, written.Start, written.End); err != nil {
 		return false, err
 	}
-	if isSame := hasSameExtents(base.extents, v.extents, written.Start, written.End); isSame || c.batch.kind != kindMerge {
-		return !isSame, nil
+	origins, err := c.traceCompactions(base.extents, v.extents.intersect(written.Start, written.End))
+	if isSame := hasSameExtents(base.extents, origins, written.Start, written.End); err != nil || isSame || c.batch.kind != kindMerge {
+		return !isSame, err
 	}
 	stored := make([]byte, written.End-written.Start) // The merged range has the other client's bytes too.
 	if isRead, err := c.readView(c.fileSystem.lifetime, v, stored, written.Start); !isRead {
 		return false, cmp.Or(err, errRepeat)
 	}
-	return c.hasSupersededByte(base, v, stored, written.Start), nil
+	return c.hasSupersededByte(base.extents, origins, stored, written.Start), nil
 }
 
-// hasSupersededByte reports whether another client has written, between base and v, a byte that the kindMerge changes.
-// stored has the bytes of v from offset on, and is overwritten. Another merge has written only the bytes that it has changed.
-func (c *commit) hasSupersededByte(base, v *view, stored []byte, offset uint64) bool {
+// traceCompactions replaces each of extents that a compaction has written by its sources, until it is part of base or comes from a write.
+// An extent whose object was collected or is damaged stays, and so counts as a write.
+func (c *commit) traceCompactions(base, extents extentList) (origins extentList, err error) {
+	for _, extent := range extents {
+		traced := extentList{extent}
+		if !hasSameExtents(base, traced, extent.Offset, extent.End()) {
+			sources, isRead := c.sources[extent.ObjectID]
+			if !isRead {
+				if sources, err = object.ReadSources(c.fileSystem.lifetime, c.fileSystem.config.Store, c.number, extent); err != nil && isOutage(err) {
+					return nil, convertStorageError(err)
+				}
+				c.sources[extent.ObjectID] = sources
+			}
+			if sources != nil {
+				if traced, err = c.traceCompactions(base, sources.intersect(extent.Offset, extent.End())); err != nil {
+					return nil, err
+				}
+			}
+		}
+		origins = append(origins, traced...)
+	}
+	return origins, nil
+}
+
+// hasSupersededByte reports whether another client has written, between base and origins, a byte that the kindMerge changes.
+// stored has the bytes of origins from offset on, and is overwritten. Another merge has written only the bytes that it has changed.
+func (c *commit) hasSupersededByte(base, origins extentList, stored []byte, offset uint64) bool {
 	for _, changed := range c.batch.segments {
 		changed = changed.intersect(offset, offset+uint64(len(stored)))
 		for index, value := range changed.data {
 			position := changed.offset + uint64(index)
-			if changed.base != nil && value == changed.base[index] || hasSameExtents(base.extents, v.extents, position, position+1) {
+			if changed.base != nil && value == changed.base[index] || hasSameExtents(base, origins, position, position+1) {
 				continue
 			}
-			current := v.extents.intersect(position, position+1)
+			current := origins.intersect(position, position+1)
 			if changed.base == nil || len(current) == 0 || !object.IsMerged(current[0].ObjectID) || stored[position-offset] != changed.base[index] {
 				return true
 			}

@@ -18,7 +18,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents"
 	"github.com/mulberry-render-works/rangefs/contents/object"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 // jobChanges has each kind of change. It returns once that is committed, or ctx has ended.
@@ -400,20 +400,82 @@ func TestOwnCompactionHidesNoConflictFromAnAbandonedWrite(t *testing.T) {
 	})
 }
 
-func TestKnownBugAbandonedWriteIsDroppedAfterACompaction(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, f *fixture) {
-		m := f.addMachine(contents.Config{})
-		file, other := f.open(m), f.open(f.observer)
-		f.commit(file, ".", 0)
-		f.dropRequests(m)
-		f.write(file, "A", 0)
-		require.ErrorIs(t, file.Flush(f.withTimeout(time.Second)), context.DeadlineExceeded)
-		for offset := range int64(7) {
-			f.commit(other, "o", 1+offset)
+// The other client appends until the first bytes have passed through two compactions. Its write of the former byte changes no value.
+func TestAbandonedWriteIsDroppedAfterCompactionsOnlyIfItsRangeWasWritten(t *testing.T) {
+	for _, kind := range []string{"write", "write-back"} {
+		for _, event := range []string{"none", "storage outage", "write before compactions", "write between compactions", "collection"} {
+			t.Run(kind+", "+event, func(t *testing.T) {
+				runWithCluster(t, func(t *testing.T, f *fixture) {
+					m := f.addMachine(contents.Config{})
+					file, other := f.open(m), f.open(f.observer)
+					f.commit(file, "......", 0)
+					f.dropRequests(m)
+					require.ErrorIs(t, jobChanges[kind](f.withTimeout(time.Second), file), context.DeadlineExceeded)
+					for _, writeEvent := range []string{"write before compactions", "write between compactions"} {
+						if event == writeEvent {
+							f.commit(other, ".", 5)
+						}
+						for first := f.listExtents(other.Info().Inode)[0]; f.listExtents(other.Info().Inode)[0] == first; time.Sleep(time.Second) {
+							require.NoError(t, errors.Join(other.Append(f.ctx, []byte("oooooo")), other.Sync(f.ctx)))
+						}
+					}
+					expected := f.readCommitted()
+					switch event {
+					case "collection": // It deletes the object of the first compaction, and so the only evidence.
+						require.NoError(t, f.sweep())
+					case "storage outage":
+						f.store.SetFault(func(object.Step, string) error { return syscall.EIO })
+						time.AfterFunc(time.Minute, func() { f.store.SetFault(nil) })
+						fallthrough
+					case "none":
+						expected = "killed" + expected[6:]
+					}
+					f.reconnect(m)
+					require.NoError(t, m.CommitAll(f.ctx))
+					require.Equal(t, expected, f.readCommitted())
+					require.Equal(t, expected[0] == '.', m.Statistics().FailedCommitCount == 1)
+				})
+			})
 		}
-		time.Sleep(time.Second)
-		f.reconnect(m)
-		knownbug.RequireFailure(t, "abandoned-write-dropped-in-doubt", file.Sync(f.ctx))
-		require.Equal(t, "ooooooo", f.readCommitted()[1:])
-	})
+	}
+}
+
+// The range is past the first page of extents, and a refresh after another client's change has discarded those of the view.
+func TestAbandonedWriteToAFileWithManyExtentsIsDroppedOnlyIfItsRangeWasChanged(t *testing.T) {
+	const count, distance = inode.MaxListingEntries + 100, 1 << 20
+	for name, test := range map[string]struct {
+		offset   int64
+		change   func(f *fixture, other *contents.File, offset int64)
+		expected string
+	}{
+		"data":         {(count - 1) * distance, func(f *fixture, other *contents.File, _ int64) { f.commit(other, "o", 0) }, "K"},
+		"hole":         {count*distance - 1, func(f *fixture, other *contents.File, _ int64) { f.commit(other, "o", 0) }, "K"},
+		"written data": {(count - 1) * distance, func(f *fixture, other *contents.File, offset int64) { f.commit(other, ".", offset) }, "."},
+		"written hole": {count*distance - 1, func(f *fixture, other *contents.File, offset int64) { f.commit(other, ".", offset) }, "."},
+		"punched hole": {count*distance - 1, func(f *fixture, other *contents.File, offset int64) {
+			require.NoError(f.t, other.PunchHole(f.ctx, offset, 1))
+		}, "\x00"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				m, other := f.addMachine(contents.Config{}), f.open(f.observer)
+				f.truncate(other, count*distance)
+				for index := range int64(count) {
+					f.write(other, ".", index*distance)
+				}
+				require.NoError(t, other.Sync(f.ctx))
+				file := f.open(m)
+				f.commit(other, "o", 0)
+				require.NoError(t, file.Refresh(f.ctx))
+				f.dropRequests(m)
+				f.write(file, "K", test.offset)
+				require.ErrorIs(t, file.Flush(f.withTimeout(time.Second)), context.DeadlineExceeded)
+				test.change(f, other, test.offset)
+				f.reconnect(m)
+				require.Equal(t, test.expected == "K", file.Sync(f.ctx) == nil)
+				require.NoError(t, other.Refresh(f.ctx))
+				require.Equal(t, test.expected, f.read(other, test.offset, 1))
+			})
+		})
+	}
 }

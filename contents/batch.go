@@ -49,6 +49,8 @@ type segment struct {
 	writer *handle
 	// isMerged is for object.WriteMerged.
 	isMerged bool
+	// sources is for object.WriteCompacted, whose object has one segment.
+	sources extentList
 }
 
 func (s segment) getEnd() uint64 { return s.offset + uint64(len(s.data)) }

@@ -37,6 +37,8 @@ type commit struct {
 	mergeBase *view
 	// unresolvedVersion is set once the result of an attempt has expired. It is the version before that attempt.
 	unresolvedVersion *uint64
+	// sources has the results of object.ReadSources, by object id.
+	sources map[uint64]extentList
 	contention
 	// fetchCount counts the reads of addTolerance since the last refusal.
 	fetchCount int

@@ -206,7 +206,7 @@ func (s *inodeState) replaceExtents(v *view, replaced extentList) (err error) {
 	} else if !isRead {
 		return errRepeat
 	}
-	uploads := []*upload{s.startUpload([]segment{{offset: change.Start, data: data}}, change.UploadEpoch, 0)}
+	uploads := []*upload{s.startUpload([]segment{{offset: change.Start, data: data, sources: replaced}}, change.UploadEpoch, 0)}
 	if change.Extents, err = s.waitForUploads(lifetime, uploads, change.UploadEpoch); err != nil {
 		return err
 	}
@@ -230,7 +230,6 @@ func (s *inodeState) replaceExtents(v *view, replaced extentList) (err error) {
 	s.fileSystem.counters.compactedBytes.Add(uint64(len(data)))
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.advanceDepartures(&change, result, v)
 	s.setView(r, s.view.withChange(&change, result), result.Contents.PreviousVersion)
 	return nil
 }
@@ -264,7 +263,7 @@ func chooseCompaction(extents, lost extentList, contents *client.ContentsView, m
 		for count := min(max(excess+1, minMergedExtents), inode.MaxChangedExtents); ; count = max(count/2, minMergedExtents) {
 			maxSpan := uint64(min(count*bytesPerExtent, objectLength))
 			if isUrgent && count == minMergedExtents {
-				maxSpan = object.MaxLength
+				maxSpan = object.MaxLength - object.MaxTrailerSize
 			}
 			if densest := findDensestExtents(extents, lost, count, isUrgent); len(densest) > 0 && getSpan(densest) <= maxSpan {
 				return densest

@@ -80,7 +80,7 @@ func TestMostlyUnreferencedObjectIsRewritten(t *testing.T) {
 		f.truncate(file, 1000)
 		before := file.Info()
 		time.Sleep(time.Second)
-		require.EqualValues(t, 1000, getReferencedBytes(f.listExtents(before.Inode)))
+		require.EqualValues(t, 1000+object.GetTrailerSize(make([]client.Extent, 1)), getReferencedBytes(f.listExtents(before.Inode)))
 		after, err := file.Stat(f.ctx)
 		require.NoError(t, err)
 		require.Equal(t, before.Attributes, after.Attributes)

@@ -39,6 +39,9 @@ type inodeState struct {
 	mutex sync.Mutex
 	// view is nil until the first open has succeeded.
 	view *view
+	// lastKnownExtents has each range as the last view that had read it, or else as a hole. If the file still has the same there, nobody
+	// has written the range since, unless the truncation id has changed.
+	lastKnownExtents extentList
 	// A ticket numbers a request. lastTicket is that of the last one to start, viewTicket that of view, and a read needs a
 	// view with at least requiredTicket.
 	lastTicket, viewTicket, requiredTicket uint64
@@ -115,6 +118,7 @@ func (s *inodeState) setView(r request, next *view, previousVersion uint64) {
 		s.foundVersionCount++
 	}
 	s.view, s.viewTicket, s.checkedAt = next, r.ticket, r.startedAt
+	s.lastKnownExtents = next.extents.fillUnknown(s.lastKnownExtents)
 	s.schedulePreload()
 }
 
@@ -162,6 +166,16 @@ func (s *inodeState) fetchExtents(ctx context.Context, offset uint64) error {
 	}
 	defer s.unlockRequests()
 	return s.fetchPage(ctx, s.getPageStart(offset))
+}
+
+// fetchUnknownExtents completes lastKnownExtents in one pass, even if other clients change the file meanwhile.
+func (s *inodeState) fetchUnknownExtents(ctx context.Context) (err error) {
+	for offset, isUnknown := uint64(0), true; isUnknown && err == nil; {
+		if offset, isUnknown = s.getView().extents.findUnknown(offset, math.MaxUint64); isUnknown {
+			err = s.fetchExtents(ctx, offset)
+		}
+	}
+	return err
 }
 
 // fetchPage requires requestLock.

@@ -92,10 +92,8 @@ func (s *FileSystem) openInode(ctx context.Context, name string, number uint64, 
 		_, err = file.SetAttr(ctx, client.AttributeChange{Fields: client.FieldSize})
 	case file.isWritable() && options.Flag&os.O_APPEND == 0:
 		// An outage can begin before the first write. If the close gives up, only the extents show what others have written since.
-		if _, isUnknown := state.getView().extents.findUnknown(0, 1); isUnknown {
-			if err = state.fetchExtents(ctx, 0); isAllowedDeletion(err) {
-				err = nil
-			}
+		if err = state.fetchUnknownExtents(ctx); isAllowedDeletion(err) {
+			err = nil
 		}
 	}
 	if err != nil {

@@ -26,9 +26,9 @@ func (s *inodeState) getOpenBatch(kind batchKind) *batch {
 		b = &batch{kind: kind}
 		s.enqueue(b)
 		if _, isUnknown := s.view.extents.findUnknown(0, math.MaxUint64); isUnknown && kind == kindWrite && !s.hasPrefetchedExtents {
-			// The open has read only the first page, and another client may have changed the file since. See departure.
+			// Another client may have changed the file since the open. See departure.
 			s.hasPrefetchedExtents = true
-			go s.loadAllExtents() //nolint:errcheck // Without them, an abandoned write is dropped.
+			go s.fetchUnknownExtents(s.fileSystem.lifetime) //nolint:errcheck // Without them, an abandoned write is dropped.
 		}
 		b.timer = time.AfterFunc(s.fileSystem.config.CommitDelay, func() {
 			s.mutex.Lock()

@@ -56,7 +56,8 @@ func TestReadHasOneVersionOfAFileWithSeveralPagesOfExtents(t *testing.T) {
 		}
 		require.NoError(t, writer.Sync(f.ctx))
 		require.EqualValues(t, count, writer.Info().Contents.ExtentCount)
-		file := f.open(f.addMachine(contents.Config{}))
+		file, err := f.addMachine(contents.Config{}).OpenFile(f.ctx, filePath, os.O_RDONLY, 0) // An open for writing reads all pages.
+		require.NoError(t, err)
 		const lastOfPage = (inode.MaxListingEntries - 1) * distance
 		require.Equal(t, "a", f.read(file, 0, 1))
 		f.write(writer, "b", lastOfPage)

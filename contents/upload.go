@@ -68,6 +68,12 @@ func (s *inodeState) writeObject(ctx context.Context, segments []segment, isSpil
 		extents[len(extents)-1].Length += uint64(len(part.data))
 		parts[index], length = part.data, length+uint64(len(part.data))
 	}
+	if sources := segments[0].sources; sources != nil {
+		length += object.GetTrailerSize(sources)
+		write = func(ctx context.Context, store object.Store, number uint64, parts ...[]byte) (uint64, error) {
+			return object.WriteCompacted(ctx, store, number, sources, parts[0])
+		}
+	}
 	if err := fileSystem.uploadSlots.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}

@@ -44,6 +44,22 @@ func (l extentList) findUnknown(start, end uint64) (offset uint64, found bool) {
 	return 0, false
 }
 
+// fillUnknown returns the list with the extents of former in each range that has not been read.
+func (l extentList) fillUnknown(former extentList) extentList {
+	if !slices.ContainsFunc(l, isUnknown) {
+		return l
+	}
+	result := make(extentList, 0, max(len(l), len(former)))
+	for _, extent := range l {
+		if isUnknown(extent) {
+			result = former.appendRange(result, extent.Offset, extent.End())
+		} else {
+			result = append(result, extent)
+		}
+	}
+	return result
+}
+
 // overlay returns the list with each of extents, which are sorted, in place of its range.
 func (l extentList) overlay(extents []client.Extent) extentList {
 	result := make(extentList, 0, len(l)+2*len(extents))

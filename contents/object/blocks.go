@@ -58,8 +58,10 @@ func beginChecksum(number, id, blockIndex uint64) uint32 {
 // Write durably stores the concatenation of parts as a new object of the inode number, and returns its random id. The length
 // must be from 1 to [MaxLength]. After an error the caller may call it again, which draws another id.
 func Write(ctx context.Context, store Store, number uint64, parts ...[]byte) (id uint64, err error) {
-	return write(ctx, store, number, max(drawID()&^mergedBit, 2*mergedBit), parts)
+	return write(ctx, store, number, drawPlainID(), parts)
 }
+
+func drawPlainID() uint64 { return max(drawID()&^mergedBit, 2*mergedBit) }
 
 // WriteMerged is [Write] for stored bytes into which a writer has merged only those that it has changed.
 func WriteMerged(ctx context.Context, store Store, number uint64, parts ...[]byte) (id uint64, err error) {

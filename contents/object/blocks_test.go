@@ -2,6 +2,8 @@ package object
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"encoding/hex"
 	"io/fs"
 	"math/rand/v2"
@@ -114,5 +116,41 @@ func FuzzParseKey(f *testing.F) {
 		}
 		parsedNumber, parsedID, isValid := ParseKey(FormatKey(number, id))
 		require.Equal(t, id != 0, isValid && parsedNumber == number && parsedID == id)
+	})
+}
+
+func TestOnlyACompactedObjectHasSources(t *testing.T) {
+	const number = 7
+	store, data, sources := NewMemory(), generateBytes(inode.MaxChangedExtents), make([]inode.Extent, inode.MaxChangedExtents)
+	for index := range uint64(len(sources)) {
+		sources[index] = inode.Extent{Offset: 100 + index, Length: 1, ObjectID: 2 * index, ObjectOffset: 3, ObjectLength: 4}
+	}
+	id, err := WriteCompacted(t.Context(), store, number, sources, data)
+	require.NoError(t, err)
+	extent := inode.Extent{Offset: 100, Length: 1, ObjectID: id, ObjectLength: uint64(len(data)) + GetTrailerSize(sources)}
+	actual, err := ReadSources(t.Context(), store, number, extent)
+	require.NoError(t, err)
+	require.Equal(t, sources, actual)
+
+	// A program can write the bytes of such an object into a file.
+	copied := make([]byte, extent.ObjectLength)
+	require.NoError(t, Read(t.Context(), store, number, extent, copied))
+	require.Equal(t, data, copied[:len(data)])
+	extent.ObjectID, err = Write(t.Context(), store, number, copied)
+	require.NoError(t, err)
+	actual, err = ReadSources(t.Context(), store, number, extent)
+	require.NoError(t, err)
+	require.Nil(t, actual)
+}
+
+func FuzzDecodeSources(f *testing.F) {
+	valid, err := binary.Append(nil, binary.LittleEndian, []uint64{0, 1, 2, 0, 1, 1, 4})
+	require.NoError(f, err)
+	f.Add(valid, uint64(4))
+	f.Fuzz(func(t *testing.T, suffix []byte, id uint64) {
+		if sources := decodeSources(suffix, id); sources != nil {
+			require.LessOrEqual(t, GetTrailerSize(sources), uint64(len(suffix)))
+			require.True(t, slices.IsSortedFunc(sources, func(a, b inode.Extent) int { return cmp.Compare(a.End(), b.End()) }))
+		}
 	})
 }
