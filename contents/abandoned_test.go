@@ -330,20 +330,6 @@ func TestAbandonedWriteBackThatATruncationRemovesIsReported(t *testing.T) {
 	})
 }
 
-func TestFailedWriteAtTheEndLosesNoWriteOfAnotherFile(t *testing.T) {
-	runWithCluster(t, func(t *testing.T, f *fixture) {
-		m := f.addMachine(contents.Config{})
-		file, neighbor := f.open(m), f.open(m)
-		f.commit(file, "..", 0)
-		f.commit(f.open(f.observer), "other", 2)
-		f.write(neighbor, "a", 0)
-		require.NoError(t, file.WriteAtEnd(f.ctx, []byte("lost"), 2))
-		f.write(neighbor, "b", 1)
-		require.ErrorIs(t, file.Sync(f.ctx), syscall.EIO)
-		require.Equal(t, "abother", f.readCommitted())
-	})
-}
-
 // Each job of a tiled image sets its size first.
 func TestAbandonedWriteBackSurvivesATruncationThatRemovesNothing(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {

@@ -99,8 +99,6 @@ type batch struct {
 	isIncomplete bool
 	// isLocked is set if a write was made under a lock.
 	isLocked bool
-	// unusedStart, unless it is nil, is the offset from which on the segments must not replace any extent.
-	unusedStart *uint64
 	// expectedChangeCount, unless it is nil, must be inodeState.externalChangeCount at the commit.
 	expectedChangeCount *uint64
 	// departures has the writers that no longer wait for the commit. The key of a kindMerge is nil.

@@ -338,13 +338,7 @@ func TestLiveLockHoldersOfDifferentRangesBothCommit(t *testing.T) {
 func TestWriteAtTheEndReplacesNoBytesOfAnotherClient(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		file, other := f.open(f.addMachine(contents.Config{})), f.open(f.observer)
-		f.commit(file, "aa", 0)
-		f.commit(other, "b", 0)
-		require.NoError(t, errors.Join(file.WriteAtEnd(f.ctx, []byte("cc"), 2), file.WriteAt(f.ctx, []byte("d"), 1), file.Sync(f.ctx)))
-		require.NoError(t, file.WriteAtEnd(f.ctx, []byte("lost"), 4))
-		f.commit(other, "e", 4)
-		require.ErrorIs(t, file.Sync(f.ctx), syscall.EIO)
-
+		f.commit(file, "bdcce", 0)
 		changeCount := file.GetExternalChangeCount()
 		f.commit(other, "f", 5)
 		require.ErrorIs(t, file.TryWriteAt(f.ctx, []byte("g"), 5, changeCount), syscall.EUCLEAN)

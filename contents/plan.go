@@ -3,15 +3,12 @@ package contents
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"syscall"
 
 	"github.com/mulberry-render-works/rangefs/client"
 )
-
-var errEndMoved = fmt.Errorf("another client has written past the end of the file first: %w", syscall.EIO)
 
 // maxDigestFetches bounds the reads of extents for the tolerance of one attempt. Another client's change discards those that were read.
 const maxDigestFetches = 2
@@ -76,14 +73,11 @@ func (c *commit) planChange(ctx context.Context, current conditions) (*plan, err
 		return nil, syscall.EUCLEAN
 	}
 	err := c.planWrites(ctx, p)
-	if err == nil && b.unusedStart != nil {
-		err = c.checkUnused(v, p.change.Extents, *b.unusedStart)
-	}
 	if err == nil && len(current.departures) > 0 {
 		err = c.restrictAbandonedWrites(p, current)
 	}
 	// The other plans depend on the whole version.
-	if err == nil && !current.isLocked && b.kind != kindMerge && b.unusedStart == nil && b.expectedChangeCount == nil && c.unresolvedVersion == nil {
+	if err == nil && !current.isLocked && b.kind != kindMerge && b.expectedChangeCount == nil && c.unresolvedVersion == nil {
 		err = c.addTolerance(p, current.isContended)
 		// Such servers ignore the tolerance too, so the append could starve. It replaces no byte, and its writers still wait.
 		if c.lacksTurns && b.kind == kindAppend && len(current.departures) == 0 {
@@ -134,19 +128,6 @@ func (c *commit) planWrites(ctx context.Context, p *plan) (err error) {
 func (c *commit) requireExtents(v *view, start, end uint64) error {
 	if offset, found := v.extents.findUnknown(start, end); found {
 		return cmp.Or(c.fetchExtents(c.fileSystem.lifetime, offset), errRepeat)
-	}
-	return nil
-}
-
-func (c *commit) checkUnused(v *view, extents []client.Extent, unusedStart uint64) error {
-	for _, extent := range extents {
-		start := max(extent.Offset, unusedStart)
-		if err := c.requireExtents(v, start, extent.End()); err != nil {
-			return err
-		}
-		if len(v.extents.intersect(start, extent.End())) > 0 {
-			return errEndMoved
-		}
 	}
 	return nil
 }

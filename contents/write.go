@@ -26,19 +26,13 @@ type write struct {
 	kind       batchKind
 	offset     int64
 	data, base []byte
-	// isAtEnd is for batch.unusedStart, hasNextPart for inodeState.record, and isIncomplete for batch.isIncomplete.
-	isAtEnd, hasNextPart, isIncomplete bool
+	// hasNextPart is for inodeState.record, and isIncomplete for batch.isIncomplete.
+	hasNextPart, isIncomplete bool
 }
 
 // WriteAt buffers a copy of data. Up to 8 MiB are committed atomically. It fails, once, if earlier writes were lost.
 func (f *File) WriteAt(ctx context.Context, data []byte, offset int64) error {
 	return f.write(ctx, write{kind: kindWrite, data: data, offset: offset})
-}
-
-// WriteAtEnd is WriteAt for an offset that the caller takes for the end of the file. The commit fails with EIO if it would
-// replace bytes that another client has put there.
-func (f *File) WriteAtEnd(ctx context.Context, data []byte, offset int64) error {
-	return f.write(ctx, write{kind: kindWrite, data: data, offset: offset, isAtEnd: true})
 }
 
 // Append buffers a copy of data, which is committed atomically at the end that the file has then.
@@ -209,18 +203,11 @@ func (f *File) bufferWrite(ctx context.Context, w write) error {
 	}
 	b := s.record
 	if !isRecord {
-		// The failure of a write at the end must not lose those of another File.
-		if open := s.getUnsealedBatch(); open != nil && (w.isAtEnd || open.unusedStart != nil) && !slices.Equal(open.writers, []*handle{f.handle}) {
-			s.sealQueue()
-		}
 		b = s.getOpenBatch(w.kind)
 	}
 	b.addWriter(f.handle, f.metadata)
 	b.addSegment(f.handle, uint64(w.offset), w.data, w.base)
 	b.reservedBytes, b.isIncomplete = b.reservedBytes+space, w.isIncomplete
-	if w.isAtEnd && (b.unusedStart == nil || uint64(w.offset) < *b.unusedStart) {
-		b.unusedStart = new(uint64(w.offset))
-	}
 	s.fileSystem.counters.writtenBytes.Add(uint64(len(w.data)))
 	switch {
 	case isRecord && !w.hasNextPart:

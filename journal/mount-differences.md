@@ -32,7 +32,7 @@ is *invisible* if the mount cannot read its system call.
 | `getcwd` after a rename beside a lookup | A revalidation of the former name that the mount reads after its reply to RENAME equals a new lookup, which must get `ENOENT`. The kernel then invalidates the dentry, which has moved. Holding the reply for lookups in progress would only narrow that. | `KnownBugRenamedDirectoryLosesItsPath` |
 | A `stat` waits for an ancestor | `stat` of a directory, which must wait, and the permission check of a path through it send the same GETATTR. The text of the path tells them apart unless it has `..` or an absolute link. | `StatThroughDotDotWaitsForTransactionOfAncestor` |
 | A rewritten path | `stat("a")`, whose buffer then changes to `a/b`, and `stat("a/b")`. The first must wait for a transaction of `a`, and the second must not. | `KnownBugRewrittenPathGivesFormerTimes` |
-| An invisible write at the end | `pwrite` and `RWF_APPEND` send the same WRITE. Where they would differ by replacing another mount's bytes, both get an error. After a truncation they differ too, but no notification lowers the kernel's size, so an error would repeat forever for `pwrite`. | `InvisibleOverwriteOfOtherAppendIsInterruptedOnce`, `BufferedInvisibleAppendNeverReplacesOtherAppend`, `InvisibleAppendMissesTruncation` |
+| An invisible write at the end | `pwrite` and `RWF_APPEND` send the same WRITE. Where they would differ by replacing another mount's bytes, both get an error. After a truncation they differ too, but no notification lowers the kernel's size, so an error would repeat forever for `pwrite`. | `InvisibleOverwriteOfOtherAppendIsInterruptedOnce`, `InvisibleAppendSurvivesALaterAppendOfAnotherMount`, `InvisibleAppendMissesTruncation` |
 | An invisible `ftruncate` | It and the kernel's truncation after a failed asynchronous write send the same SETATTR. Both get an error, which the kernel ignores. | `InvisibleTruncationToFormerSizeIsInterruptedOnce` |
 | An invisible read of over 1 MiB | Its second READ equals the first of the next call. | `KnownBugInvisibleLargeReadMixesVersions` |
 | An invisible append of over 256 vectors | Its first WRITE equals that of an append of 256. | `InvisibleVectorAppendIsWhole` |

@@ -25,8 +25,8 @@ buffers are anonymous mappings, since 2 MiB on the heap for each waiting request
 |---|---|
 | Buffer it as a plain write | Its commit replaces an append that another mount has synced meanwhile. |
 | Buffer it as an append | Two mounts that write adjacent ranges shift each other's bytes. |
-| Commit each one conditionally | Right, but a Raft commit and an `fsync` for each `write`. |
-| Chosen: refresh, and buffer it with a condition; commit each one once the file has changed elsewhere | The first conflict gives `EIO` at `close`, and later ones `EINTR`. No byte of another mount is replaced. |
+| Chosen: commit each one conditionally | Right, but a Raft commit and an `fsync` for each `write` ([figures](bugs/hidden-write-at-the-end-is-lost.md)). |
+| Chosen at first: refresh, and buffer it with a condition; commit each one once the file has changed elsewhere | The first conflict gives `EIO` at `close`, and later ones `EINTR`. No byte of another mount is replaced. |
 
 **The kernel's truncation after a failed write.** The plan was to stop classifying, and refuse every invisible `ftruncate` to a size that the kernel may have.
 Two tests then got `ESTALE` for 2 s after an `fstat`, because "may have" includes recent former sizes. So the probe of `security.capability` stays, but no

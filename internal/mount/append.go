@@ -89,11 +89,7 @@ func (f *fileSystem) writeAtKernelSize(ctx context.Context, c call, w *writer, t
 				return syscall.EINTR
 			}
 		}
-		// A buffered write learns of a conflict too late for EINTR, so beside other writers each one is committed. So is one over
-		// zeros, which may be stored.
-		if changeCount == w.externalChangeCount && size <= offset {
-			return target.WriteAtEnd(ctx, data, int64(offset))
-		}
+		// A buffered write would learn of a conflict too late for EINTR. See journal/bugs/hidden-write-at-the-end-is-lost.md.
 		if err := target.TryWriteAt(ctx, data, int64(offset), changeCount); isTemporaryError(err) {
 			return errWriteUncommitted
 		} else if !errors.Is(err, syscall.EUCLEAN) {

@@ -18,8 +18,6 @@ import (
 type writer struct {
 	*contents.File
 	file *openFile
-	// externalChangeCount is that of the file at the open.
-	externalChangeCount uint64
 	// lostWrite is the first failure of a write that had been acknowledged. It stays, since the close(2) that receives it
 	// first may be that of a child process.
 	lostWrite atomic.Pointer[error]
@@ -137,7 +135,7 @@ func (f *fileSystem) openWriter(ctx context.Context, file *openFile, options con
 	if err != nil {
 		return nil, err
 	}
-	return &writer{File: opened, file: file, externalChangeCount: opened.GetExternalChangeCount()}, nil
+	return &writer{File: opened, file: file}, nil
 }
 
 // Flush implements fuse.RawFileSystem. The kernel sends it in each close(2).

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -386,17 +385,11 @@ func TestInvisibleAppendBesideLocksKeepsOtherAppends(t *testing.T) {
 	require.Equal(t, recordCount, bytes.Count(data, []byte("b")))
 }
 
-// The first write beside another mount is buffered, so it learns too late that it may have been an append at a former size.
-func TestKnownBugBufferedInvisibleAppendIsLost(t *testing.T) {
+// The mount has seen no other writer when it gets the first append.
+func TestInvisibleAppendSurvivesALaterAppendOfAnotherMount(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startSerialFixture(t)
 	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
-	require.NoError(t, errors.Join(appendWithFlag(file, "a"), writeDurably(otherPath, os.O_APPEND, "b")))
-	err := file.Close()
-	if knownbug.ExpectFailure(t, "hidden-write-at-the-end-is-lost", err); err != nil {
-		require.ErrorIs(t, err, syscall.EIO)
-		requireText(t, "b", otherPath)
-	} else { // The commit after 3 s was first.
-		requireText(t, "ab", otherPath)
-	}
+	require.NoError(t, errors.Join(appendWithFlag(file, "a"), writeDurably(otherPath, os.O_APPEND, "b"), file.Close()))
+	requireText(t, "ab", otherPath)
 }
