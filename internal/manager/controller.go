@@ -42,6 +42,8 @@ type controller struct {
 	limitDivisors *pb.LimitDivisors
 	// load is the requests per second of all partitions.
 	load int64
+	// expectedLoad is the sum of the file systems' burst.expectedLoad.
+	expectedLoad int64
 
 	// The reconciler examines only what is in these collections.
 	changedPartitions  partitionSet
@@ -137,6 +139,7 @@ type fileSystem struct {
 	openTarget int
 	// openTargetTime is when the load last justified openTarget.
 	openTargetTime time.Duration
+	burst          burstState
 	// openList is immutable. It is nil until this leader knows enough to replace the last one's.
 	openList    *pb.OpenPartitionList
 	subscribers map[*server]struct{}
@@ -288,6 +291,9 @@ func (c *controller) mirrorFileSystem(id uint64) {
 	stored, f := c.state.FileSystems[id], c.fileSystems[id]
 	if stored == nil {
 		c.catalog.isChanged = true
+		if f != nil {
+			c.expectedLoad -= f.burst.expectedLoad
+		}
 		delete(c.fileSystems, id)
 		delete(c.changedFileSystems, id)
 		delete(c.window.blocked, id)

@@ -165,6 +165,7 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 	if heartbeat.NeedsRecordedReplicas {
 		result.RecordedReplicas = c.listRecordedReplicas(s)
 	}
+	c.observeDirectoryClients(s, heartbeat.Subscriptions)
 	result.FileSystems = c.collectUpdates(s, heartbeat.Subscriptions)
 	result.UpdateIntervalNanoseconds = int64(c.liveServerCount) * int64(updateIntervalPerServer)
 	c.collectMovedStores(result, heartbeat.AddressVersion)

@@ -121,14 +121,18 @@ func computeOpenTarget(serverCount int, load, clusterLoad int64) int {
 	return max(1, min(serverCount, max(8, min(serverCount/8, maxIdleOpenCount), int(math.Ceil(2*share*float64(serverCount))))))
 }
 
-// updateOpenTarget follows a rise of the load at once, and a fall after openTargetHold.
+// updateOpenTarget follows a rise of the load or of the expected load at once, and a fall after openTargetHold.
 func (c *controller) updateOpenTarget(f *fileSystem) {
+	now, target := c.clock.Now(), computeOpenTarget(c.placement.GetActiveCount(), f.load, c.load)
+	burstTarget := c.updateBurst(f, target)
 	if fixed := f.Record.Settings.OpenPartitions; fixed != 0 {
 		f.openTarget, f.openTargetTime = int(fixed), math.MinInt64/2
 		return
 	}
-	now, target := c.clock.Now(), computeOpenTarget(c.placement.GetActiveCount(), f.load, c.load)
-	if target >= f.openTarget || f.openTargetTime < now-openTargetHold {
+	if burstTarget > f.openTarget {
+		f.burst.startGrowth(now, len(f.open), burstTarget)
+	}
+	if target = max(target, burstTarget); target >= f.openTarget || f.openTargetTime < now-openTargetHold {
 		f.openTarget, f.openTargetTime = target, now
 	}
 }
@@ -159,7 +163,8 @@ func (c *controller) selectOpenPartitions(f *fileSystem) {
 			addEvenly(open, leaderCounts, []*partition{tail}, f.openTarget)
 		}
 	}
-	isChanged := !maps.Equal(open, f.open)
+	f.burst.updateGrowth(c.clock.Now(), len(open), f.openTarget)
+	isChanged := !maps.Equal(open, f.open) || f.openList.GetIsBurst() != f.burst.isActive || f.openList.GetIsGrowing() != f.burst.isGrowing
 	f.open = open
 	// Until the reports are in, the servers are better served by the list of the previous leader.
 	if (f.openList != nil && isChanged) || (f.openList == nil && (len(open) == f.openTarget || c.hasAllReports)) {
@@ -186,9 +191,10 @@ func addEvenly(open partitionSet, leaderCounts map[uint64]int, candidates []*par
 
 func (c *controller) publishOpenList(f *fileSystem) {
 	c.openVersion++
-	f.openList = &pb.OpenPartitionList{Version: c.openVersion, PartitionIds: slices.Sorted(maps.Keys(f.open))}
+	f.openList = &pb.OpenPartitionList{Version: c.openVersion, PartitionIds: slices.Sorted(maps.Keys(f.open)),
+		BurstThreshold: c.getBurstThreshold(f), IsBurst: f.burst.isActive, IsGrowing: f.burst.isGrowing}
 	for _, id := range f.openList.PartitionIds {
-		f.openList.Loads = append(f.openList.Loads, f.open[id].getPlacementLoad())
+		f.openList.Loads = append(f.openList.Loads, f.getPublishedLoad(id))
 	}
 }
 
@@ -206,11 +212,14 @@ func (p *partition) getPlacementLoad() float32 {
 // fetch it with their periodic heartbeats.
 func (c *controller) publishLoads(f *fileSystem) {
 	wasIdle := f.isIdle
+	if f.openList != nil && f.openList.BurstThreshold != c.getBurstThreshold(f) {
+		c.publishOpenList(f)
+	}
 	if f.isIdle = f.load == 0; f.isIdle && wasIdle {
 		return
 	}
 	for index, id := range f.openList.GetPartitionIds() {
-		if f.openList.Loads[index] != f.open[id].getPlacementLoad() {
+		if f.openList.Loads[index] != f.getPublishedLoad(id) {
 			c.publishOpenList(f)
 			return
 		}

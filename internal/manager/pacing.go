@@ -56,7 +56,7 @@ func (c *controller) observeCreation(p *partition) {
 // requests leaves half of the window to the others.
 func (c *controller) limitCreations(f *fileSystem, count int, isUrgent bool, plan *reservations) int {
 	inFlightCount, window := c.creatingCount+plan.creationCount, c.getCreationWindow()
-	if f.load == 0 {
+	if f.getDemand() == 0 {
 		window /= 2
 	}
 	allowed := min(count, window-inFlightCount)
@@ -75,7 +75,7 @@ func (c *controller) unblockFileSystems(isTick bool) {
 		c.window.size = 0
 	}
 	for _, f := range c.window.blocked {
-		if isTick || c.creatingCount <= c.getCreationWindow()/4 || f.load > 0 && c.creatingCount <= c.getCreationWindow()/2 {
+		if isTick || c.creatingCount <= c.getCreationWindow()/4 || f.getDemand() > 0 && c.creatingCount <= c.getCreationWindow()/2 {
 			c.markFileSystem(f)
 		}
 	}
@@ -85,7 +85,7 @@ func (c *controller) unblockFileSystems(isTick bool) {
 // with the most requests per usable partition, and then those with the fewest usable partitions.
 func (c *controller) takeChangedFileSystems() []*fileSystem {
 	changed := slices.SortedFunc(maps.Values(c.changedFileSystems), func(a, b *fileSystem) int {
-		return cmp.Or(cmp.Compare(b.load*int64(1+a.countUsable()), a.load*int64(1+b.countUsable())), cmp.Compare(a.countUsable(), b.countUsable()))
+		return cmp.Or(cmp.Compare(b.getDemand()*int64(1+a.countUsable()), a.getDemand()*int64(1+b.countUsable())), cmp.Compare(a.countUsable(), b.countUsable()))
 	})
 	clear(c.changedFileSystems)
 	for _, f := range changed {

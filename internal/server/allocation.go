@@ -27,7 +27,10 @@ const (
 	keptLoadMargin   = 8 * placement.DirectoryLoad
 )
 
-var errNoInodeNumbers = fmt.Errorf("%w: no reachable partition has an unused inode number", transaction.ErrRetry)
+var (
+	errNoInodeNumbers    = fmt.Errorf("%w: no reachable partition has an unused inode number", transaction.ErrRetry)
+	errOpeningPartitions = fmt.Errorf("%w: many clients are creating directories, and more partitions are being opened for them", transaction.ErrRetry)
+)
 
 // candidate is what a server has recently learned about a partition as the home of new inodes.
 type candidate struct {
@@ -79,6 +82,9 @@ func (f *fileSystem) ChoosePartition(request transaction.PlacementRequest) (tran
 	if !request.IsDirectory && request.State != pb.PartitionState_PARTITION_STATE_FULL {
 		return transaction.Placement{PartitionID: request.PartitionID}, nil
 	}
+	if request.IsDirectory && !f.routes.AdmitDirectory(request.ClientID) {
+		return transaction.Placement{}, errOpeningPartitions
+	}
 	now := f.server.clock.Now()
 	f.candidates.mutex.Lock()
 	chosen := transaction.Placement{PartitionID: f.chooseOpenPartition(request, now)}
@@ -123,7 +129,7 @@ func (f *fileSystem) chooseOpenPartition(request transaction.PlacementRequest, n
 	if chosen.ID == 0 {
 		return 0
 	}
-	if !f.server.config.SpreadDirectories && request.SiblingCount < maxKeptSiblings {
+	if !f.server.config.SpreadDirectories && request.SiblingCount < maxKeptSiblings && !f.routes.IsBurst() {
 		if index := slices.IndexFunc(open, func(entry agent.OpenPartition) bool { return entry.ID == request.PartitionID }); index >= 0 {
 			// Only this server keeps directories in this partition, so its own additions are not multiplied.
 			getLoad := func(entry agent.OpenPartition) float64 {

@@ -12,6 +12,12 @@ const (
 	// with directoryLoadHalfLife, while the manager's figures catch up.
 	DirectoryLoad         = 100
 	directoryLoadHalfLife = time.Second
+	// MinBurstClientCount is the least count of distinct clients whose new directories at one server predict a load.
+	MinBurstClientCount = 4
+	// BurstWindow is the time for which a client counts after its last request for a directory.
+	BurstWindow = 2 * time.Second
+	// MaxGrowthWait bounds the time for which new directories wait for more open partitions.
+	MaxGrowthWait = 3 * time.Second
 	// maxPlacingServers bounds the servers that are assumed to place directories at the same time.
 	maxPlacingServers = 32
 	// directoryChoiceCount is how many open partitions a server compares. See journal/root-hot-spot.md.

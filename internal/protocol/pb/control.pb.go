@@ -223,12 +223,14 @@ func (x *ReplicaReport) GetFileSystemId() uint64 {
 
 // RouteSubscription states what a server knows about a file system of which it has a replica.
 type RouteSubscription struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	FileSystemId  uint64                 `protobuf:"varint,1,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
-	RouteVersion  uint64                 `protobuf:"varint,2,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
-	OpenVersion   uint64                 `protobuf:"varint,3,opt,name=open_version,json=openVersion,proto3" json:"open_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FileSystemId uint64                 `protobuf:"varint,1,opt,name=file_system_id,json=fileSystemId,proto3" json:"file_system_id,omitempty"`
+	RouteVersion uint64                 `protobuf:"varint,2,opt,name=route_version,json=routeVersion,proto3" json:"route_version,omitempty"`
+	OpenVersion  uint64                 `protobuf:"varint,3,opt,name=open_version,json=openVersion,proto3" json:"open_version,omitempty"`
+	// The distinct clients that have recently asked this server for a new directory. Set only if the open list has a burst_threshold.
+	DirectoryClientCount uint32 `protobuf:"varint,4,opt,name=directory_client_count,json=directoryClientCount,proto3" json:"directory_client_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RouteSubscription) Reset() {
@@ -278,6 +280,13 @@ func (x *RouteSubscription) GetRouteVersion() uint64 {
 func (x *RouteSubscription) GetOpenVersion() uint64 {
 	if x != nil {
 		return x.OpenVersion
+	}
+	return 0
+}
+
+func (x *RouteSubscription) GetDirectoryClientCount() uint32 {
+	if x != nil {
+		return x.DirectoryClientCount
 	}
 	return 0
 }
@@ -932,7 +941,13 @@ type OpenPartitionList struct {
 	Version      uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	PartitionIds []uint64               `protobuf:"varint,2,rep,packed,name=partition_ids,json=partitionIds,proto3" json:"partition_ids,omitempty"`
 	// Requests per second, parallel to partition_ids.
-	Loads         []float32 `protobuf:"fixed32,3,rep,packed,name=loads,proto3" json:"loads,omitempty"`
+	Loads []float32 `protobuf:"fixed32,3,rep,packed,name=loads,proto3" json:"loads,omitempty"`
+	// The directory_client_count from which a server asks the managers before it places more directories. Zero below cluster version 4.
+	BurstThreshold uint32 `protobuf:"varint,4,opt,name=burst_threshold,json=burstThreshold,proto3" json:"burst_threshold,omitempty"`
+	// New directories precede a load, so none stays with its parent.
+	IsBurst bool `protobuf:"varint,5,opt,name=is_burst,json=isBurst,proto3" json:"is_burst,omitempty"`
+	// The partitions for that load are being opened, and new directories wait for them.
+	IsGrowing     bool `protobuf:"varint,6,opt,name=is_growing,json=isGrowing,proto3" json:"is_growing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -986,6 +1001,27 @@ func (x *OpenPartitionList) GetLoads() []float32 {
 		return x.Loads
 	}
 	return nil
+}
+
+func (x *OpenPartitionList) GetBurstThreshold() uint32 {
+	if x != nil {
+		return x.BurstThreshold
+	}
+	return 0
+}
+
+func (x *OpenPartitionList) GetIsBurst() bool {
+	if x != nil {
+		return x.IsBurst
+	}
+	return false
+}
+
+func (x *OpenPartitionList) GetIsGrowing() bool {
+	if x != nil {
+		return x.IsGrowing
+	}
+	return false
 }
 
 type QuotaState struct {
@@ -2387,11 +2423,12 @@ const file_control_proto_rawDesc = "" +
 	"\x13requests_per_second\x18\a \x01(\x02R\x11requestsPerSecond\x12#\n" +
 	"\rfailure_count\x18\b \x01(\rR\ffailureCount\x12.\n" +
 	"\x13lagging_replica_ids\x18< \x03(\x04R\x11laggingReplicaIds\x12$\n" +
-	"\x0efile_system_id\x18= \x01(\x04R\ffileSystemId\"\x81\x01\n" +
+	"\x0efile_system_id\x18= \x01(\x04R\ffileSystemId\"\xb7\x01\n" +
 	"\x11RouteSubscription\x12$\n" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
-	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\"\xf4\v\n" +
+	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\x124\n" +
+	"\x16directory_client_count\x18\x04 \x01(\rR\x14directoryClientCount\"\xf4\v\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -2458,11 +2495,15 @@ const file_control_proto_rawDesc = "" +
 	"assignment\x18\x06 \x01(\v2\x1c.rangefs.PartitionAssignmentR\n" +
 	"assignment\x12.\n" +
 	"\x13outgoing_replica_id\x18P \x01(\x04R\x11outgoingReplicaId\x12\x1b\n" +
-	"\tis_active\x18Q \x01(\bR\bisActive\"h\n" +
+	"\tis_active\x18Q \x01(\bR\bisActive\"\xcb\x01\n" +
 	"\x11OpenPartitionList\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12#\n" +
 	"\rpartition_ids\x18\x02 \x03(\x04R\fpartitionIds\x12\x14\n" +
-	"\x05loads\x18\x03 \x03(\x02R\x05loads\"K\n" +
+	"\x05loads\x18\x03 \x03(\x02R\x05loads\x12'\n" +
+	"\x0fburst_threshold\x18\x04 \x01(\rR\x0eburstThreshold\x12\x19\n" +
+	"\bis_burst\x18\x05 \x01(\bR\aisBurst\x12\x1d\n" +
+	"\n" +
+	"is_growing\x18\x06 \x01(\bR\tisGrowing\"K\n" +
 	"\n" +
 	"QuotaState\x12\x1f\n" +
 	"\vinode_quota\x18\x01 \x01(\x04R\n" +

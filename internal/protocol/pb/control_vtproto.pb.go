@@ -59,6 +59,7 @@ func (m *RouteSubscription) CloneVT() *RouteSubscription {
 	r.FileSystemId = m.FileSystemId
 	r.RouteVersion = m.RouteVersion
 	r.OpenVersion = m.OpenVersion
+	r.DirectoryClientCount = m.DirectoryClientCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -267,6 +268,9 @@ func (m *OpenPartitionList) CloneVT() *OpenPartitionList {
 	}
 	r := new(OpenPartitionList)
 	r.Version = m.Version
+	r.BurstThreshold = m.BurstThreshold
+	r.IsBurst = m.IsBurst
+	r.IsGrowing = m.IsGrowing
 	if rhs := m.PartitionIds; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -845,6 +849,9 @@ func (this *RouteSubscription) EqualVT(that *RouteSubscription) bool {
 	if this.OpenVersion != that.OpenVersion {
 		return false
 	}
+	if this.DirectoryClientCount != that.DirectoryClientCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1213,6 +1220,15 @@ func (this *OpenPartitionList) EqualVT(that *OpenPartitionList) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.BurstThreshold != that.BurstThreshold {
+		return false
+	}
+	if this.IsBurst != that.IsBurst {
+		return false
+	}
+	if this.IsGrowing != that.IsGrowing {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2129,6 +2145,11 @@ func (m *RouteSubscription) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DirectoryClientCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectoryClientCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.OpenVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OpenVersion))
 		i--
@@ -2855,6 +2876,31 @@ func (m *OpenPartitionList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsGrowing {
+		i--
+		if m.IsGrowing {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.IsBurst {
+		i--
+		if m.IsBurst {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.BurstThreshold != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BurstThreshold))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Loads) > 0 {
 		for iNdEx := len(m.Loads) - 1; iNdEx >= 0; iNdEx-- {
@@ -4311,6 +4357,9 @@ func (m *RouteSubscription) SizeVT() (n int) {
 	if m.OpenVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.OpenVersion))
 	}
+	if m.DirectoryClientCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DirectoryClientCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4582,6 +4631,15 @@ func (m *OpenPartitionList) SizeVT() (n int) {
 	}
 	if len(m.Loads) > 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(len(m.Loads)*4)) + len(m.Loads)*4
+	}
+	if m.BurstThreshold != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BurstThreshold))
+	}
+	if m.IsBurst {
+		n += 2
+	}
+	if m.IsGrowing {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5520,6 +5578,25 @@ func (m *RouteSubscription) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.OpenVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectoryClientCount", wireType)
+			}
+			m.DirectoryClientCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectoryClientCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7545,6 +7622,65 @@ func (m *OpenPartitionList) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Loads", wireType)
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BurstThreshold", wireType)
+			}
+			m.BurstThreshold = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BurstThreshold |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBurst", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBurst = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsGrowing", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsGrowing = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

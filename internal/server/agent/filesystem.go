@@ -53,6 +53,7 @@ type FileSystem struct {
 	isRouteOmitted atomic.Bool
 	// openVersion belongs to the heartbeat loop.
 	openVersion uint64
+	burst       burstDetector
 
 	// refreshed is closed when the queued fetch has ended; it is nil if none is queued. The agent's
 	// mutex guards it and isFetching.
@@ -235,6 +236,7 @@ func (f *FileSystem) applyUpdate(update *pb.FileSystemUpdate) {
 		}
 		f.open.Store(&open)
 		f.openVersion = list.Version
+		f.burst.applyList(list, f.agent.Node.Clock.Now())
 	}
 }
 
@@ -245,6 +247,7 @@ func (f *FileSystem) release() {
 	f.open.Store(nil)
 	f.quota.Store(nil)
 	f.openVersion = 0
+	f.burst.applyList(nil, 0)
 	f.agent.scheduleSave(routesKey)
 }
 

@@ -243,6 +243,9 @@ func (l *heartbeatLoop) applyResult(ctx context.Context, heartbeat *pb.ServerHea
 	for _, update := range result.FileSystems {
 		l.GetFileSystem(update.FileSystemId).applyUpdate(update)
 	}
+	for _, subscription := range heartbeat.Subscriptions {
+		l.GetFileSystem(subscription.FileSystemId).burst.acknowledgeCount(subscription.DirectoryClientCount)
+	}
 	l.reporter.applyQuotas(result.FileSystems)
 	if result.LimitDivisors != nil && l.Limits != nil {
 		l.Limits.SetDivisors(result.LimitDivisors.ByHost)

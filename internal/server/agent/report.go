@@ -169,7 +169,8 @@ func (s *replicaState) sampleRate(now time.Duration, requestCount uint64) {
 func (r *reporter) listSubscriptions() (subscriptions []*pb.RouteSubscription) {
 	for fileSystem := range r.replicaCounts {
 		subscriptions = append(subscriptions, &pb.RouteSubscription{FileSystemId: fileSystem.id,
-			RouteVersion: fileSystem.GetRoute().Version(), OpenVersion: fileSystem.openVersion})
+			RouteVersion: fileSystem.GetRoute().Version(), OpenVersion: fileSystem.openVersion,
+			DirectoryClientCount: fileSystem.burst.countClients(r.agent.Node.Clock.Now())})
 	}
 	return subscriptions
 }

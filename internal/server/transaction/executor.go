@@ -99,6 +99,7 @@ type PlacementRequest struct {
 	IsDirectory bool
 	// SiblingCount is the number of subdirectories of Parent.
 	SiblingCount int
+	ClientID     uint64
 }
 
 // Placement is where a new inode is allocated.

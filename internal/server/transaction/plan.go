@@ -135,7 +135,7 @@ func (x *Executor) listRemoteReads(mutation *pb.Mutation, first *pb.LeaseKey) []
 func (x *Executor) assignSteps(p *plan, view *recordingView) (err error) {
 	var remoteSteps []*pb.Step
 	mutation := p.Command.Mutation
-	request := PlacementRequest{PartitionID: x.partitionID, Parent: mutation.Inode}
+	request := PlacementRequest{PartitionID: x.partitionID, Parent: mutation.Inode, ClientID: p.Command.Session.GetClientId()}
 	x.inspect(func(state *partition.Partition) {
 		request.State, request.HasNumbers = state.GetState(), state.HasNumbers()
 		steps := slices.Concat(view.checks, p.planner.Steps)

@@ -120,6 +120,9 @@ func runFrames(t *testing.T, load frameLoad) (*bench.Report, map[string]float64)
 	require.NoError(t, err)
 	require.NoError(t, report.GetFailure())
 	t.Logf("frames/s %.0f, busiest/mean %.2f, partitions %d, elections %d", report.TasksPerSecond, report.BusiestServerRatio, report.GroupCount, report.ElectionCount)
+	for _, window := range report.Windows {
+		t.Logf("from second %d: frames/s %.0f, busiest/mean %.2f", window.StartSecond, window.TasksPerSecond, window.BusiestServerRatio)
+	}
 	for _, call := range report.Operations {
 		t.Logf("round trips of %-16s p50 %.1f, p99 %.1f, p99.9 %.1f, max %.1f", call.Name, countRoundTrips(call.P50Milliseconds),
 			countRoundTrips(call.P99Milliseconds), countRoundTrips(call.P999Milliseconds), countRoundTrips(call.MaxMilliseconds))
