@@ -52,19 +52,27 @@ type requestLoop struct {
 	hasPoller atomic.Bool
 	idleCount atomic.Int32
 	resume    chan struct{}
+	// initialized is closed after the reply to INIT, which the kernel sends once.
+	initialized chan struct{}
 	// ended is closed when the kernel has ended the connection.
 	ended   chan struct{}
 	endOnce sync.Once
 }
 
+// start returns after the reply to INIT. Until then, a system call that needs no request sees the kernel's default capabilities.
 func (l *requestLoop) start() (err error) {
-	if l.connection, err = l.device.SyscallConn(); err == nil {
-		l.resume = make(chan struct{})
-		l.tuner.processorCount.Store(int32(runtime.GOMAXPROCS(0)))
-		l.readerCount.Store(1)
-		go l.runWorker()
+	if l.connection, err = l.device.SyscallConn(); err != nil {
+		return err
 	}
-	return err
+	l.resume, l.initialized = make(chan struct{}), make(chan struct{})
+	l.tuner.processorCount.Store(int32(runtime.GOMAXPROCS(0)))
+	l.readerCount.Store(1)
+	go l.runWorker()
+	select {
+	case <-l.initialized:
+	case <-l.ended:
+	}
+	return nil
 }
 
 // removeReader finds a replacement for the last reader.
@@ -180,6 +188,7 @@ func (l *requestLoop) serveRequest(w *worker, role *readerRole, write func(descr
 	request, header := w.request[:w.length], (*fuse.InHeader)(unsafe.Pointer(&w.request[0]))
 	if header.Opcode == opcodeInit {
 		l.canMapDirectHandles.Store((*fuse.InitIn)(unsafe.Pointer(header)).Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0)
+		defer close(l.initialized)
 	}
 	if header.Opcode == opcodeSyncFS {
 		request = convertSyncFS(w.request)
