@@ -151,6 +151,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [The fault runner, the fault tests, and what they found](fault-runner.md)
 - [Comparing replicas in the simulation](replica-comparison.md)
 - [A supervisor for the tests that start processes](test-supervisor.md)
+- [The duration of the tests](test-duration.md)
 - [The independent check of the finished product](independent-check.md)
 - [Independent review of the code and its dependencies](dependency-review.md)
 - [Review of the tests that changed since the first release](review-of-changed-tests.md)

@@ -24,7 +24,7 @@ import (
 
 func TestMain(m *testing.M) {
 	syscall.Umask(0o022)
-	harness.Main(m)
+	harness.MainWithShards(m)
 }
 
 const fileSystemName = "show"

@@ -1,4 +1,5 @@
-package faults
+// Package overload has the fault test that needs the machine to itself. In package faults, its wait would delay all parallel tests.
+package overload
 
 import (
 	"flag"
@@ -22,6 +23,8 @@ var (
 	overloadDuration    = flag.Duration("overload-duration", 5*time.Second, "least duration of each phase of the overload test")
 	overloadClientCount = flag.Int("overload-client-count", 256, "count of clients in the overload test")
 )
+
+func TestMain(m *testing.M) { harness.Main(m) }
 
 func getLastAllowedCPU(t *testing.T) (last int) {
 	var allowed unix.CPUSet
