@@ -93,7 +93,8 @@ func (s *fileSystemState) refreshRoute(ctx context.Context, staleVersion uint64,
 		servers = s.chooseRouteServers(firstServer)
 	}
 	for _, address := range servers {
-		if !isFresh() {
+		// While servers queue handshakes, a refresh adds none.
+		if pool := s.client.pool; !isFresh() && (!pool.HasQueuedHandshake() || pool.GetState(address) == rpc.StateConnected) {
 			s.fetchRouteFromServer(ctx, s.client.pool, address)
 		}
 	}

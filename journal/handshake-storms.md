@@ -118,3 +118,18 @@ These are ordinary follower reads, so no guarantee changes. The same setup, thre
 | With | 0.50 to 0.65 | 0.43 to 0.66 | 0.26 to 0.33 | 0.82 to 1.07 | 1.3 to 1.6 |
 
 The host was busy in the run with the highest figures of the first row; its other runs had a `stat` of up to 1.20 s.
+
+## A busy listener is not a dead one
+
+Shedding kept a listener from computing for dialers that had left, but each shed dialer went to the next replica ([the bug](bugs/shed-handshakes-repeat-at-every-replica.md)).
+The dialer lacked one fact: whether the silent process is running. The kernel completes a TCP connection for a paused one too.
+
+- **The listener finishes every handshake.** One queue has four priorities: later steps, daemons, clients of earlier releases, and other clients. It computes nothing for a dialer that has closed its socket.
+- **It sends a notice while a handshake is queued:** one byte before its first TLS record, after 250 ms, and then at doubling intervals up to 4 s. A dialer asks for notices by ALPN, which an earlier listener ignores.
+  An earlier dialer gets none, and is shed after 3 s as before: it leaves after 4 s, so the head of an unlimited queue would always be about to leave.
+- **A dialer waits while the notices are on time,** and its calls probe no other replica or manager. Without a first byte it looks elsewhere after 0.9 s, where it waited 1 s.
+- **One follower serves the client meanwhile.** It answers reads, and forwards other requests as it does across a cut link. A client without a connected follower dials one after 2 s.
+- **Probes and route refreshes use the connections that exist.** A probe dials another follower only when no connected one has named the leader for 250 ms. A refresh dials nobody while a handshake is queued.
+
+A notice is not authenticated. It can only delay a client, as dropping its packets would, and a dial ends after 64. The priority of a daemon is only a claim too.
+The cost: a listener that is cut off after it has queued a handshake for T seconds stalls that client's calls for up to min(T, 4) + 0.9 s.

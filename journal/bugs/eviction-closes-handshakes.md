@@ -1,10 +1,24 @@
-# At its descriptor limit, a server with TLS admits no client
+# At its descriptor limit, a server with TLS admitted no client
 
-Open. An independent tester started 2,000 TLS clients against servers with 1,024 descriptors and 0.3 cores. After 2 s no call succeeded for over 40 s. Without TLS there was no error.
-The packaged units set a far higher limit.
+## Found by
 
-A connection in its handshake has no request, so it counts as idle, and eviction takes the oldest: those at the head of the admission queue. Each closed client redials after 100 ms, and evicts the next.
+An independent tester.
 
-Fix to try: count a connection as active until its first request, with a bound on that time, and close the new connection if none is idle. The tester's patch for the first part had no error.
+## Symptom
 
-Test: `TestKnownBugEvictionClosesAHandshake`.
+2,000 TLS clients started against servers with 1,024 descriptors and 0.3 cores. After 2 s no call succeeded for over 40 s, and 4,390 of 5,847 timed out. Without TLS there was no error.
+
+## Cause
+
+A connection in its handshake has no request, so it counted as idle, and eviction took the oldest: those at the head of the admission queue. Each closed client dialed again after 100 ms, and evicted the next.
+
+## Fix
+
+A connection cannot be evicted until its handshake is complete and the requests that came with it are read. If the limit is reached and only such connections could become idle, the server stops accepting until one has.
+Closing the new connection instead would make its client compute another ClientHello every 100 ms. The same load then had no timeout.
+
+The cost: at the limit, a peer that connects and sends nothing keeps its descriptor for the 10 s of the handshake's timeout.
+
+## Test
+
+`TestEvictionClosesNoHandshake`.

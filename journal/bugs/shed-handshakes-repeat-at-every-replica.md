@@ -1,11 +1,25 @@
-# A shed handshake is repeated at every replica
+# A shed handshake was repeated at every replica
 
-Open. An independent tester let 2,000 TLS clients open one file system on five servers with 5% of a core each. Each client made 16 to 37 connections, and 42 to 10,059 calls timed out.
+## Found by
+
+An independent tester, after the [run on 500 machines](root-partition-collapses.md) had shown 18,000 to 29,000 connections from 3,000 clients on three servers.
+
+## Symptom
+
+2,000 TLS clients opened one file system on five servers with 5% of a core each. Each client made 16 to 39 connections, and 42 to 15,023 calls timed out.
 Of 38,502 failed dials, 38,233 were shed in the handshake.
 
-A first read leaves its follower after 1 s of handshake, and a shed dial moves the search to the next replica. So all five replicas compute a handshake for every client.
+## Cause
 
-Two patches, which ended the search at a shed handshake or stayed with the follower, halved the connections but not the timeouts: the clients still need the leader. Fixes to try:
-keep the follower and forward mutations until the leader's connection exists; session resumption.
+A dialer could not distinguish a busy listener from a paused one. So the listener closed a handshake after 3 s in its queue, and the client left a replica after 1 s of handshake.
+Its probes, its search and its route refreshes then dialed every other replica, each of which shed it in turn.
 
-Test: `TestKnownBugShedHandshakeIsRepeatedAtOtherReplicas` shows the repetition. The timeouts need servers that lack CPU, which virtual time does not model.
+## Fix
+
+The listener finishes every handshake, and sends notices while one is queued. A client that receives them stays, and uses one follower meanwhile.
+[handshake-storms.md](../handshake-storms.md#a-busy-listener-is-not-a-dead-one) has the design and the measurements.
+
+## Test
+
+`TestQueuedHandshakeFinishesOnItsFirstConnection`, `TestQueuedHandshakeIsNotRepeatedAtOtherReplicas`, `TestQueuedHandshakeIsNotRepeatedAtOtherManagers`,
+`TestOneFollowerServesCallsWhileTheLeaderQueuesTheHandshake` and `TestProbesOfASilentLeaderShareOneConnection`. `TestFailoverFromALeaderWithoutAConnection` bounds the stalls.

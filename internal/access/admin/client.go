@@ -134,10 +134,8 @@ func (c *Client) callAddress(ctx context.Context, address string, method pb.Mana
 	if address == "" {
 		return NewError(pb.ManagerCode_MANAGER_CODE_INVALID, "no manager address is configured")
 	}
-	attemptContext, cancel := context.WithTimeout(ctx, AttemptTimeout)
-	defer cancel()
 	var reply pb.ManagerReply
-	if err := c.pool.Call(attemptContext, address, rpc.Method(method), request, &reply); err != nil {
+	if err := c.sendAttempt(ctx, address, method, request, &reply); err != nil {
 		c.replaceLeader(address, "")
 		if errors.Is(err, rpc.ErrPermissionDenied) {
 			return fmt.Errorf("manager %s: %w: %w", address, err, syscall.EACCES)
@@ -154,6 +152,19 @@ func (c *Client) callAddress(ctx context.Context, address string, method pb.Mana
 		return nil
 	}
 	return result.UnmarshalVT(reply.Result)
+}
+
+// sendAttempt waits for AttemptTimeout, and again while the manager has the TLS handshake in its queue. The other managers
+// have as many clients, and each would compute another handshake.
+func (c *Client) sendAttempt(ctx context.Context, address string, method pb.ManagerMethod, request rpc.Message, reply *pb.ManagerReply) error {
+	for {
+		attemptContext, cancel := context.WithTimeout(ctx, AttemptTimeout)
+		err := c.pool.Call(attemptContext, address, rpc.Method(method), request, reply)
+		cancel()
+		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || !c.pool.IsQueued(address) {
+			return err
+		}
+	}
 }
 
 // IsRefusal reports whether err is a manager's final answer.

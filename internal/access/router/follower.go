@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -101,9 +102,8 @@ func (c *Caller) SpreadFirstReads(partitionID uint64, replicaIDs []uint64) {
 func (s *LeaderSearch) startFirstAttempt(leader string, now time.Duration) {
 	address := leader
 	if s.request.AcceptsFollower = s.method == pb.Method_METHOD_READ && IsFollowerRead(s.request); s.request.AcceptsFollower {
-		if follower := s.caller.followers.findAddress(s.entry, now); follower != "" && follower != leader {
-			address, s.isAtFollower = follower, true
-		}
+		address = s.chooseReadReplica(leader, now)
+		s.isAtFollower = address != leader
 	}
 	if !s.isAtFollower {
 		s.startTermProbe(leader)
@@ -114,19 +114,37 @@ func (s *LeaderSearch) startFirstAttempt(leader string, now time.Duration) {
 	s.acceptsFollower, s.request.AcceptsFollower = s.request.AcceptsFollower, false
 }
 
-// waitForFollower reports whether the follower has answered the first attempt. Otherwise it sends the read to the leader.
-func (s *LeaderSearch) waitForFollower(ctx context.Context) bool {
+// chooseReadReplica returns the leader or the follower that the last response has named, unless the handshake with that
+// replica is queued and another is connected.
+func (s *LeaderSearch) chooseReadReplica(leader string, now time.Duration) string {
+	address := cmp.Or(s.caller.followers.findAddress(s.entry, now), leader)
+	if s.caller.pool.IsQueued(address) {
+		return cmp.Or(s.findReplica(address, isConnected), address)
+	}
+	return address
+}
+
+// shouldStayAtFollower reports whether a read at a silent follower would only wait for another handshake at the leader.
+func (s *LeaderSearch) shouldStayAtFollower() bool {
+	follower, leader := s.caller.pool.GetState(s.primary.address), s.caller.pool.GetState(s.knownLeader)
+	return follower.IsInHandshake() && !isConnected(leader) || isConnected(follower) && leader == rpc.StateQueued
+}
+
+// waitForFollower waits for the first attempt. Unless the follower answers it, the search continues at the leader.
+func (s *LeaderSearch) waitForFollower(ctx context.Context) error {
 	c := s.caller
 	resetResponse(s.response)
 	err := s.primary.call.Wait(ctx, max(s.primary.sentAt+SilenceTimeout-c.clock.Now(), time.Nanosecond))
-	if errors.Is(err, rpc.ErrTimeout) {
-		if duration, isInProgress := c.pool.GetHandshakeDuration(s.primary.address); isInProgress && duration < handshakeSilenceTimeout {
-			err = s.primary.call.Wait(ctx, max(min(handshakeSilenceTimeout-duration, s.deadline-c.clock.Now()), time.Nanosecond))
+	for errors.Is(err, rpc.ErrTimeout) && s.shouldStayAtFollower() {
+		if c.clock.Now() >= s.deadline {
+			s.lastError, s.lastAddress = errSilent, s.primary.address
+			return s.getError()
 		}
+		err = s.primary.call.Wait(ctx, 2*probeInterval)
 	}
 	if err == nil && s.response.Status == pb.Status_STATUS_OK {
 		s.outcome.Address, s.outcome.SentAt, s.primary.call = s.primary.address, s.primary.sentAt, nil
-		return true
+		return nil
 	}
 	s.cancel(&s.primary)
 	now := c.clock.Now()
@@ -134,7 +152,7 @@ func (s *LeaderSearch) waitForFollower(ctx context.Context) bool {
 		c.followers.setChoice(s.entry.PartitionId, followerChoice{expiresAt: now + followerBackoff}, now)
 	}
 	s.primary = s.send(s.knownLeader, now)
-	return false
+	return s.run(ctx)
 }
 
 // followReadReplica records the replica that the response names for the next read.

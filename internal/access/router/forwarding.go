@@ -49,7 +49,13 @@ func getForwardingMethod(method pb.Method) pb.Method {
 
 // getForwarder returns the follower through which to reach address, or an empty string for the direct link.
 func (s *LeaderSearch) getForwarder(address string) string {
-	if !s.caller.hasForwarders.Load() || getForwardingMethod(s.method) == pb.Method_METHOD_UNSPECIFIED {
+	if getForwardingMethod(s.method) == pb.Method_METHOD_UNSPECIFIED {
+		return ""
+	}
+	if address == s.knownLeader && s.caller.pool.IsQueued(address) {
+		return s.findReplica(address, isConnected)
+	}
+	if !s.caller.hasForwarders.Load() {
 		return ""
 	}
 	state := s.caller.getState(s.entry)

@@ -21,7 +21,9 @@ type leaderState struct {
 	term    uint64
 	// confirmedAt is when a follower last named address.
 	confirmedAt time.Duration
-	nextProbeAt time.Duration
+	// unconfirmedSince is the time of the first probe after confirmedAt.
+	unconfirmedSince time.Duration
+	nextProbeAt      time.Duration
 	// probeCount rotates the probes over the replicas.
 	probeCount int
 	// failingSince and failedAt delimit the current outage. Both are zero without one.
@@ -89,6 +91,9 @@ func (s *leaderState) claimProbe(entry *pb.RouteEntry, silent string, now time.D
 		return ""
 	}
 	s.nextProbeAt = now + max(probeInterval, GetBackoff(now-s.failingSince))
+	if s.unconfirmedSince <= s.confirmedAt {
+		s.unconfirmedSince = now
+	}
 	for range entry.Replicas {
 		s.probeCount++
 		if address := entry.Replicas[s.probeCount%len(entry.Replicas)].Address; address != silent {

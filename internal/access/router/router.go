@@ -30,9 +30,6 @@ const (
 	// RepeatedSilenceTimeout replaces SilenceTimeout in a call that has already met a silent server. When a zone is
 	// cut off, each component of a path may be led by another of its servers.
 	RepeatedSilenceTimeout = 50 * time.Millisecond
-	// handshakeSilenceTimeout replaces SilenceTimeout from the start of a TLS handshake. When a farm starts, the probes would
-	// triple the handshakes for which calls wait.
-	handshakeSilenceTimeout = time.Second
 	// searchTimeout bounds a search in which no replica names the silent server as the leader.
 	searchTimeout = time.Second
 	// deadlineMargin is the time before the deadline of a context in which no retry starts. An attempt

@@ -88,7 +88,9 @@ func (s *LeaderSearch) SetSilenceTimeout(timeout time.Duration) { s.silenceTimeo
 func (s *LeaderSearch) Wait(ctx context.Context, timeout time.Duration) (Outcome, error) {
 	s.deadline = s.StartedAt() + timeout
 	var err error
-	if !s.isAtFollower || !s.waitForFollower(ctx) {
+	if s.isAtFollower {
+		err = s.waitForFollower(ctx)
+	} else {
 		err = s.run(ctx)
 	}
 	if s.termProbe != nil {
@@ -245,8 +247,7 @@ func (s *LeaderSearch) haveOtherReplicasMoved() bool {
 func (s *LeaderSearch) handleSilence(ctx context.Context) error {
 	s.lastError, s.lastAddress, s.wasSilent = errSilent, s.primary.address, true
 	now := s.caller.clock.Now()
-	if duration, isInProgress := s.caller.pool.GetHandshakeDuration(s.primary.address); isInProgress && duration < handshakeSilenceTimeout && now < s.deadline {
-		s.quietUntil, s.aliveAt = now+handshakeSilenceTimeout-duration, now
+	if s.waitForHandshake(now) {
 		return nil
 	}
 	table := &s.caller.latencies
@@ -264,6 +265,7 @@ func (s *LeaderSearch) handleSilence(ctx context.Context) error {
 		s.cancel(&s.probe)
 	}
 	var target string
+	var unconfirmedDuration time.Duration
 	isExpired := now >= s.deadline
 	s.caller.updateState(s.entry, func(state *leaderState) {
 		limit := searchTimeout + 3*latency + min(state.observeFailure(now), maxPassExtension)/2
@@ -277,13 +279,14 @@ func (s *LeaderSearch) handleSilence(ctx context.Context) error {
 		isExpired = now-confirmedAt >= limit && len(s.entry.Replicas) > 1
 		if !isExpired && s.probe.call == nil && !isNearDeadline(ctx, 0) {
 			target = state.claimProbe(s.entry, s.primary.address, now)
+			unconfirmedDuration = now - state.unconfirmedSince
 		}
 	})
 	if isExpired {
 		return s.getError()
 	}
 	if target != "" {
-		s.probe = s.send(target, now)
+		s.probe = s.send(s.limitHandshakes(target, unconfirmedDuration), now)
 	}
 	return nil
 }

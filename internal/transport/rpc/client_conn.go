@@ -31,8 +31,8 @@ type clientConn struct {
 	dialDone      chan struct{}
 	// connection is nil until the handshake has succeeded.
 	connection atomic.Pointer[connection]
-	// handshakeStart is set during a handshake with TLS.
-	handshakeStart atomic.Pointer[time.Time]
+	// handshake is set during a handshake with TLS.
+	handshake atomic.Pointer[handshakeProgress]
 
 	// isAwaitingInput means that nothing has arrived since the last request, which may be cancelled.
 	isAwaitingInput  atomic.Bool

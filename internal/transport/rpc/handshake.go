@@ -70,15 +70,20 @@ func (t *Transport) runDialerHandshake(c *connection, kind StreamKind, caller *c
 		return err
 	}
 	if t.tls != nil {
-		if caller != nil {
-			caller.handshakeStart.Store(new(time.Now()))
-			defer caller.handshakeStart.Store(nil)
+		start := time.Now()
+		caller.setHandshake(&handshakeProgress{dueAt: start})
+		defer caller.setHandshake(nil)
+		onNotice := func() error {
+			dueAt := time.Now().Add(getNoticeInterval(time.Since(start)))
+			caller.setHandshake(&handshakeProgress{dueAt: dueAt, isQueued: true})
+			return c.socket.conn.SetDeadline(dueAt.Add(timeout))
 		}
-		if err := c.startTLS(tls.Client, t.tls.getState(t.logger).client, nil); err != nil {
+		c.session = &tlsSession{records: recordConn{Conn: c.socket.conn, onNotice: onNotice, isDialing: true, isOutputBuffered: true}}
+		if err := c.session.runHandshake(tls.Client, t.tls.getState(t.logger).client); err != nil {
 			_ = c.session.records.flushHandshake() // It may have an alert.
 			return err
 		}
-		// An overloaded listener takes up to maxAdmissionDelay for its first step. A new dial would discard that work.
+		// The listener has computed its first step, which a new dial would discard.
 		if err := c.socket.conn.SetDeadline(time.Now().Add(timeout)); err != nil {
 			return err
 		}
@@ -115,15 +120,13 @@ func (t *Transport) runDialerHandshake(c *connection, kind StreamKind, caller *c
 }
 
 // runListenerHandshake answers a dialer. admit decides about a stream kind and an authenticated peer.
-func (t *Transport) runListenerHandshake(c *connection, admit func(StreamKind, *Peer) status) error {
+func (t *Transport) runListenerHandshake(c *connection, slot *handshakeSlot, admit func(StreamKind, *Peer) status) error {
 	if err := c.socket.conn.SetDeadline(time.Now().Add(acceptHandshakeTimeout)); err != nil {
 		return err
 	}
 	if t.tls != nil {
-		if err := c.startTLS(tls.Server, t.tls.getState(t.logger).server, &handshakeSlot{admission: &t.admission}); err != nil {
-			if errors.Is(err, errHandshakeShed) {
-				return err
-			}
+		c.session = &tlsSession{records: recordConn{Conn: c.socket.conn, slot: slot}}
+		if err := c.session.runHandshake(tls.Server, t.tls.getState(t.logger).server); err != nil {
 			if errors.Is(err, ErrTLSMismatch) { // The dialer is not authenticated, so it learns nothing else.
 				_, _ = c.socket.conn.Write(encodeHello(hello{status: statusTLSMismatch}))
 			}
@@ -190,14 +193,38 @@ func (c *connection) getBlockingConn() net.Conn {
 	return c.socket.conn
 }
 
-func (c *connection) startTLS(wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config, slot *handshakeSlot) error {
-	c.session = &tlsSession{records: recordConn{Conn: c.socket.conn, slot: slot, isDialing: slot == nil, isOutputBuffered: slot == nil}}
+func (s *tlsSession) runHandshake(wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config) error {
 	defer func() {
-		slot.release()
-		c.session.records.slot = nil
+		s.records.slot.release()
+		s.records.slot = nil
 	}()
-	c.session.conn = wrap(&c.session.records, config)
-	return classifyTLSError(c.session.conn.Handshake())
+	s.conn = wrap(&s.records, config)
+	return classifyTLSError(s.conn.Handshake())
+}
+
+// handshakeProgress is the state of a dialer's TLS handshake.
+type handshakeProgress struct {
+	// dueAt is when the listener's next message is expected.
+	dueAt time.Time
+	// isQueued means that the listener has sent a notice.
+	isQueued bool
+}
+
+// setHandshake does nothing for the nil caller of a stream.
+func (c *clientConn) setHandshake(progress *handshakeProgress) {
+	if c == nil {
+		return
+	}
+	previous := c.handshake.Swap(progress)
+	switch wasQueued := previous != nil && previous.isQueued; {
+	case !wasQueued && progress != nil && progress.isQueued:
+		c.pool.queuedCount.Add(1)
+	case wasQueued && progress == nil:
+		c.pool.queuedCount.Add(-1)
+		if c.pool.transport.Local().Role == RoleClient { // A new connection would wait in the listener's queue again.
+			c.lastSlowResponse.Store(new(time.Now()))
+		}
+	}
 }
 
 // setPeer records what the peer stated, overridden by what its certificate proves.

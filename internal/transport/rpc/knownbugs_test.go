@@ -12,24 +12,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
-func TestKnownBugEvictionClosesAHandshake(t *testing.T) {
-	limit := func(config *TransportConfig) { config.MaxConnections = 1 }
-	runInMemory(t, fixtureConfig{usesTLS: true, editServer: limit}, func(t *testing.T, f *fixture) {
-		slots := f.server.transport.admission.firstStep
-		for range cap(slots) {
-			slots <- struct{}{}
-		}
-		first := f.pool.Start(f.address, methodEcho, nil, nil)
-		time.Sleep(10 * time.Millisecond)
-		defer f.newPool(t, PoolConfig{}).Start(f.address, methodEcho, nil, nil).Cancel()
-		time.Sleep(10 * time.Millisecond)
-		for range cap(slots) {
-			<-slots
-		}
-		knownbug.ExpectFailure(t, "eviction-closes-handshakes", first.Wait(t.Context(), time.Minute))
-	})
-}
-
 // The server refuses the oldest call after younger ones have begun to wait for the window.
 func TestKnownBugRefusedCallLosesItsPosition(t *testing.T) {
 	runInMemory(t, fixtureConfig{}, func(t *testing.T, f *fixture) {

@@ -38,6 +38,8 @@ type Pool struct {
 	monitor        *time.Timer
 	isMonitorArmed atomic.Bool
 	goroutines     sync.WaitGroup
+	// queuedCount is the number of handshakes in progress that have had a notice.
+	queuedCount atomic.Int32
 
 	mutex       sync.Mutex
 	connections map[string]*clientConn
@@ -122,6 +124,13 @@ func (p *Pool) GetPeer(ctx context.Context, address string) (Peer, error) {
 	return Peer{}, wrapNotSent(conn.getError())
 }
 
+// Connect starts a dial to address unless there is a dial or a connection. It never blocks.
+func (p *Pool) Connect(address string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.getConnectionLocked(address)
+}
+
 // IsUnreachable reports whether the dial to address is pending or has failed, other than by a configuration error. It
 // starts a dial if there is none, and never blocks.
 func (p *Pool) IsUnreachable(address string) bool {
@@ -131,17 +140,49 @@ func (p *Pool) IsUnreachable(address string) bool {
 	return conn != nil && conn.connection.Load() == nil && !IsConfigurationError(conn.getError())
 }
 
-// GetHandshakeDuration returns the time for which a handshake with TLS has been in progress at address, and whether there is one.
-func (p *Pool) GetHandshakeDuration(address string) (duration time.Duration, isInProgress bool) {
+// ConnectionState describes the connection of a Pool to one address.
+type ConnectionState int
+
+const (
+	// StateDisconnected includes a dial that has no TCP connection yet, and a handshake whose listener's message is overdue.
+	StateDisconnected ConnectionState = iota
+	// StateHandshaking means that a TLS handshake has begun recently. The listener may be paused.
+	StateHandshaking
+	// StateQueued means that the listener has recently stated that the TLS handshake waits for a processor.
+	StateQueued
+	// StateConnected means that the handshake is complete.
+	StateConnected
+)
+
+// GetState returns the state of the connection to address. It starts no dial.
+func (p *Pool) GetState(address string) ConnectionState {
 	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if conn := p.connections[address]; conn != nil {
-		if start := conn.handshakeStart.Load(); start != nil {
-			return time.Since(*start), true
-		}
+	conn := p.connections[address]
+	p.mutex.Unlock()
+	if conn == nil {
+		return StateDisconnected
 	}
-	return 0, false
+	switch progress := conn.handshake.Load(); {
+	case conn.connection.Load() != nil:
+		return StateConnected
+	case progress == nil || time.Since(progress.dueAt) >= noticeTolerance:
+		return StateDisconnected
+	case progress.isQueued:
+		return StateQueued
+	}
+	return StateHandshaking
 }
+
+// HasQueuedHandshake reports whether a handshake in progress has had a notice from its listener.
+func (p *Pool) HasQueuedHandshake() bool { return p.queuedCount.Load() > 0 }
+
+// IsQueued reports whether GetState is StateQueued. It takes no mutex unless HasQueuedHandshake.
+func (p *Pool) IsQueued(address string) bool {
+	return p.HasQueuedHandshake() && p.GetState(address) == StateQueued
+}
+
+// IsInHandshake reports whether a TLS handshake explains the silence of the peer.
+func (s ConnectionState) IsInHandshake() bool { return s == StateHandshaking || s == StateQueued }
 
 func (p *Pool) startCall(address string, method Method, request Message, response Decodable, shouldFlush bool) *call {
 	var c *call

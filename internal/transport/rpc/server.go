@@ -32,9 +32,11 @@ type Server struct {
 	methods [256]atomic.Pointer[methodHandler]
 	// acceptCount is the epoch of idleConnection.
 	acceptCount atomic.Uint64
-	retention   retention
+	// openingCount is the number of connections with isOpening.
+	openingCount atomic.Int64
+	retention    retention
 
-	acceptWarning, evictionWarning, handshakeWarning, connectionWarning rate.Sometimes
+	acceptWarning, evictionWarning, handshakeWarning, queueWarning, connectionWarning rate.Sometimes
 
 	closed     chan struct{}
 	goroutines sync.WaitGroup
@@ -72,7 +74,7 @@ func (t *Transport) Listen(address string, insecure bool) (*Server, error) {
 		streams:     map[StreamKind]streamHandler{},
 		connections: map[*ServerConn]struct{}{},
 	}
-	for _, warning := range []*rate.Sometimes{&s.acceptWarning, &s.evictionWarning, &s.handshakeWarning, &s.connectionWarning} {
+	for _, warning := range []*rate.Sometimes{&s.acceptWarning, &s.evictionWarning, &s.handshakeWarning, &s.queueWarning, &s.connectionWarning} {
 		warning.Interval = warningInterval
 	}
 	s.SetRetentionLimit(MaxRetainedSize)
@@ -228,7 +230,7 @@ func (s *Server) addConnection(accepted net.Conn) {
 	c := &conn.connection
 	c.socket.initialize(accepted)
 	if isFull := s.ConnectionCount() >= s.transport.maxConnections; isFull || c.socket.hasReservedDescriptor {
-		if s.evictIdleConnections() == 0 && isFull {
+		if !s.waitForRoom() && isFull {
 			s.logWarning(&s.acceptWarning, "refused a connection: all are in use", "limit", s.transport.maxConnections)
 			c.socket.close()
 			return
@@ -243,12 +245,34 @@ func (s *Server) addConnection(accepted net.Conn) {
 		return
 	}
 	s.connections[conn] = struct{}{}
+	conn.isOpening.Store(true)
+	s.openingCount.Add(1)
 	// The handshake has a goroutine of its own, so that the deep stack of TLS is freed after it.
 	s.goroutines.Go(func() { s.runHandshake(conn) })
 }
 
+// waitForRoom reports whether a connection was closed. While none is idle it waits for those that are opening, and
+// later dialers wait in the kernel's backlog.
+func (s *Server) waitForRoom() bool {
+	for initialCount := s.ConnectionCount(); ; {
+		hasOpening := s.openingCount.Load() > 0
+		if s.ConnectionCount() < initialCount || s.evictIdleConnections() > 0 {
+			return true
+		}
+		if !hasOpening {
+			return false
+		}
+		select {
+		case <-s.closed:
+			return false
+		case <-time.After(minAcceptBackoff):
+		}
+	}
+}
+
 func (s *Server) removeConnection(conn *ServerConn) {
 	conn.Close()
+	defer conn.finishOpening()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.connections, conn)
@@ -268,7 +292,8 @@ func (s *Server) evictIdleConnections() int {
 
 func (s *Server) runHandshake(conn *ServerConn) {
 	var stream streamHandler
-	err := s.transport.runListenerHandshake(&conn.connection, func(kind StreamKind, peer *Peer) status {
+	slot := &handshakeSlot{admission: &s.transport.admission, socket: &conn.connection.socket}
+	err := s.transport.runListenerHandshake(&conn.connection, slot, func(kind StreamKind, peer *Peer) status {
 		if kind == streamNone {
 			return statusOK
 		}
@@ -291,6 +316,9 @@ func (s *Server) runHandshake(conn *ServerConn) {
 		s.removeConnection(conn)
 		return
 	}
+	if slot.queueDelay >= time.Second {
+		s.logWarning(&s.queueWarning, "TLS handshakes wait for a processor", "delay", slot.queueDelay, "queued_count", s.openingCount.Load())
+	}
 	s.transport.monitorTrust(&conn.connection)
 	s.goroutines.Go(func() {
 		defer s.removeConnection(conn)
@@ -299,6 +327,7 @@ func (s *Server) runHandshake(conn *ServerConn) {
 			return
 		}
 		conn.activeCount.Add(1) // A stream is never idle.
+		conn.finishOpening()
 		stream.handle(s.transport.newStream(&conn.connection))
 	})
 }

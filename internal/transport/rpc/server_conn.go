@@ -36,6 +36,8 @@ type ServerConn struct {
 	activeCount   atomic.Int64
 	lastUsedEpoch atomic.Uint64
 	isMarked      atomic.Bool
+	// isOpening prevents eviction until the handshake is complete and the requests that came with it are read.
+	isOpening atomic.Bool
 	// partialSize is the memory of an incomplete request, and retainedSize the last result of measureRetention.
 	partialSize, retainedSize atomic.Int64
 
@@ -127,7 +129,13 @@ func (c *ServerConn) queueOrClose(header frameHeader, m Message) {
 }
 
 func (c *ServerConn) isIdle() bool {
-	return !c.IsClosed() && c.activeCount.Load() <= 0 && c.connection.queuedSize.Load() == 0
+	return !c.IsClosed() && !c.isOpening.Load() && c.activeCount.Load() <= 0 && c.connection.queuedSize.Load() == 0
+}
+
+func (c *ServerConn) finishOpening() {
+	if c.isOpening.Load() && c.isOpening.Swap(false) {
+		c.server.openingCount.Add(-1)
+	}
 }
 
 // getContext returns a context that ends with the connection.
@@ -139,6 +147,9 @@ func (c *ServerConn) getContext() context.Context {
 }
 
 func (c *ServerConn) serveRequests() {
+	if c.connection.session == nil { // Under TLS, receive begins with a batch.
+		c.finishOpening()
+	}
 	err := c.connection.receive(c.server.loop, c)
 	if errors.Is(err, errProtocol) || errors.Is(err, ErrOverloaded) || IsConfigurationError(err) {
 		c.server.logWarning(&c.server.connectionWarning, "closed a connection", "peer_address", c.Peer().Address, "error", err)
@@ -205,6 +216,7 @@ func (c *ServerConn) endBatch() {
 		c.queueOrClose(frameHeader{kind: framePong}, nil)
 	}
 	c.batchRequestCount = 0
+	c.finishOpening()
 	if partial := c.connection.decoder.partial; partial != nil {
 		c.partialSize.Store(int64(cap(partial.data)))
 	} else if c.partialSize.Load() != 0 {

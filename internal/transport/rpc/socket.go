@@ -132,6 +132,17 @@ func (s *socket) setWritingToConn(isWriting bool) (isPolled bool) {
 	return s.isPolled
 }
 
+// hasPeerClosed reports whether either end is known to have closed the connection. It does not block.
+func (s *socket) hasPeerClosed() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.isClosed || !s.isRaw {
+		return s.isClosed
+	}
+	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(s.raw.descriptor), Events: unix.POLLRDHUP}}, 0)
+	return readyCount > 0
+}
+
 func (s *socket) setUserTimeout(timeout time.Duration) error {
 	if s.isRaw {
 		return s.raw.setUserTimeout(timeout)

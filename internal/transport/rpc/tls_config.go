@@ -83,7 +83,7 @@ func (c *TLSConfig) GetExpiry(logger *slog.Logger) time.Time {
 // if there is one, and leaves the decision to its handlers.
 func (c *TLSConfig) GetHTTPConfig(logger *slog.Logger) *tls.Config {
 	config := c.getState(logger).server.Clone()
-	config.ClientAuth, config.VerifyConnection = tls.VerifyClientCertIfGiven, nil
+	config.ClientAuth, config.VerifyConnection, config.GetConfigForClient = tls.VerifyClientCertIfGiven, nil, nil
 	return config
 }
 
@@ -103,6 +103,7 @@ func newTLSState(bundle certificate.Bundle) (*tlsState, error) {
 		ClientCAs:                   credentials.Authorities,
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true,
+		GetConfigForClient:          admitClientHello,
 		// VerifyConnection verifies the chain, because it caches the result and crypto/tls does not.
 		ClientAuth: tls.RequireAnyClientCert,
 		VerifyConnection: func(state tls.ConnectionState) error {
@@ -112,7 +113,12 @@ func newTLSState(bundle certificate.Bundle) (*tlsState, error) {
 			return nil
 		},
 	}
+	protocol := clientProtocol
+	if credentials.Identity.Role.IsDaemon() {
+		protocol = daemonProtocol
+	}
 	client := &tls.Config{
+		NextProtos:                  []string{protocol},
 		MinVersion:                  tls.VersionTLS13,
 		DynamicRecordSizingDisabled: true,
 		// This hybrid is as resistant to quantum computers as the default, and P-256 has faster code than X25519.

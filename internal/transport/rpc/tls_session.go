@@ -19,6 +19,8 @@ type recordConn struct {
 	net.Conn
 	// slot is set during the TLS handshake of an accepted connection.
 	slot *handshakeSlot
+	// onNotice is set in a dialer until the listener's first TLS record begins.
+	onNotice func() error
 
 	// isDialing means that a read first writes the buffered output, so that the last flight of TLS, the hello and the
 	// first requests share a packet.
@@ -44,6 +46,9 @@ func (c *recordConn) Read(destination []byte) (int, error) {
 	if !c.isInputBuffered {
 		if err := c.flushHandshake(); err != nil {
 			return 0, err
+		}
+		if c.onNotice != nil {
+			return c.readAfterNotices(destination)
 		}
 		return c.readAdmitted(destination)
 	}

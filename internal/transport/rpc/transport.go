@@ -55,7 +55,7 @@ func NewTransport(config TransportConfig) *Transport {
 		tls:            config.TLS,
 		logger:         config.Logger,
 		batching:       config.Batching,
-		admission:      newHandshakeAdmission(),
+		admission:      handshakeAdmission{freeSlotCount: getHandshakeSlotCount()},
 		failureTimeout: cmp.Or(config.FailureTimeout, defaultFailureTimeout),
 		maxConnections: cmp.Or(config.MaxConnections, defaultMaxConnections),
 	}
