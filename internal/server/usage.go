@@ -23,6 +23,8 @@ const (
 	usageInterval = time.Second
 	// busyUsageInterval does so otherwise. Each report costs a commit at its recipient.
 	busyUsageInterval = 8 * time.Second
+	// usagePhaseStep offsets the busy intervals of consecutive partitions by the golden ratio, which spreads any count of them evenly.
+	usagePhaseStep = busyUsageInterval * 618 / 1000
 	// usageQuietTime without a change of a file ends the state in which busyUsageInterval applies.
 	usageQuietTime = 2 * time.Second
 	// usageMoveDelay separates the report to the former parent of a directory from that to its new one. The first is passed on at
@@ -40,8 +42,7 @@ const (
 // usageReporter is the leader's state of the reports of usage. A failover loses it, which only repeats reports.
 type usageReporter struct {
 	isRunning atomic.Bool
-	// isUrgent starts the next round at once.
-	isUrgent atomic.Bool
+	urgent    urgentReports
 	// roundEnded signals each release of isRunning.
 	roundEnded broadcast
 	auditor    quotaAuditor
@@ -63,6 +64,33 @@ type usageReporter struct {
 	nameCounter namespace.NameCounter
 }
 
+// urgentReports has the directories that have received an urgent report since the last round. They start the next one at once.
+type urgentReports struct {
+	mutex       sync.Mutex
+	directories map[uint64]struct{}
+}
+
+func (u *urgentReports) add(reports []*pb.UsageReport) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for _, report := range reports {
+		putInMap(&u.directories, report.Directory, struct{}{})
+	}
+}
+
+func (u *urgentReports) isEmpty() bool {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return len(u.directories) == 0
+}
+
+func (u *urgentReports) takeDirectories() (directories map[uint64]struct{}) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	directories, u.directories = u.directories, nil
+	return directories
+}
+
 // reportUsage starts a round of reports, if one is due. It does not block.
 func (r *replica) reportUsage(now time.Duration) {
 	u, status := &r.usage, r.getStatus()
@@ -73,11 +101,12 @@ func (r *replica) reportUsage(now time.Duration) {
 	if u.directChangeCount != status.directUsageChangeCount {
 		u.directChangeCount, u.lastChange = status.directUsageChangeCount, now
 	}
-	interval := busyUsageInterval
+	phase := time.Duration(r.group.ID()%1000) * usagePhaseStep
+	isDue := (now+phase)/busyUsageInterval > (u.lastRound+phase)/busyUsageInterval || now-u.lastRound >= busyUsageInterval
 	if status.hasQuotas || u.notices.isActive(now) || now-u.lastChange >= usageQuietTime {
-		interval = usageInterval
+		isDue = now-u.lastRound >= usageInterval
 	}
-	if now-u.lastRound < interval && !u.hasMore && !u.isUrgent.Load() {
+	if !isDue && !u.hasMore && u.urgent.isEmpty() {
 		u.endRound()
 		return
 	}
@@ -103,21 +132,27 @@ func (u *usageReporter) endRound() {
 // The caller holds isRunning.
 func (r *replica) runUsageRound(ctx context.Context, flush *pb.UsageRequest) (isComplete bool) {
 	r.usage.hasMore = false
-	round := usageRound{replica: r, isUrgent: r.usage.isUrgent.Swap(false), flush: flush, calls: map[uint64]*usageCall{}}
+	round := usageRound{replica: r, flush: flush, calls: map[usageCallKey]*usageCall{}}
 	return round.run(ctx)
 }
 
 type usageRound struct {
 	*replica
-	isUrgent bool
+	// urgentSources has the directories whose reports pass on an urgent one.
+	urgentSources map[uint64]bool
 	// flush is nil in a regular round.
 	flush *pb.UsageRequest
 	owned namespace.Range
-	// calls is by partition id.
-	calls map[uint64]*usageCall
+	calls map[usageCallKey]*usageCall
 }
 
-// usageCall is what a round has for one other partition.
+// usageCallKey separates the urgent reports from the others, so that urgency only ascends the tree and ends at its root.
+type usageCallKey struct {
+	partitionID uint64
+	isUrgent    bool
+}
+
+// usageCall is one request of a round.
 type usageCall struct {
 	request          *pb.UsageRequest
 	reports, queries []namespace.DueReport
@@ -131,6 +166,9 @@ func (r *usageRound) listWork() (work namespace.UsageWork, hasScan bool) {
 	r.Inspect(func(state *partition.Partition) {
 		r.owned = state.GetRange()
 		work, hasScan = state.GetTables().ListUsageWork(r.owned, r.usage.next, usagePageLength, r.flush != nil), state.GetTables().HasUsageScan()
+		for directory := range r.usage.urgent.takeDirectories() {
+			putInMap(&r.urgentSources, state.GetTables().FindHighestOwnedAncestor(r.owned, directory), true)
+		}
 	})
 	return work, hasScan
 }
@@ -165,11 +203,11 @@ func (r *usageRound) run(ctx context.Context) (isComplete bool) {
 	r.buildCalls(work, scanPage)
 	r.sendCalls(ctx)
 	isComplete, isAnswered := true, true
-	for partitionID, call := range r.calls {
+	for key, call := range r.calls {
 		if call.isAnswered {
 			r.recordReply(call)
 		} else {
-			isComplete, isAnswered = isComplete && !r.needsRecipient(partitionID), false
+			isComplete, isAnswered = isComplete && !r.needsRecipient(key.partitionID), false
 		}
 	}
 	if scanPage != nil && isAnswered {
@@ -184,19 +222,19 @@ func (r *usageRound) run(ctx context.Context) (isComplete bool) {
 
 // buildCalls leaves only the local claims in scanPage.
 func (r *usageRound) buildCalls(work namespace.UsageWork, scanPage *pb.UsageSettlement) {
-	getCall := func(number uint64) *usageCall {
-		partitionID := r.fileSystem.FindOwner(number)
-		if r.calls[partitionID] == nil {
-			r.calls[partitionID] = &usageCall{request: &pb.UsageRequest{Sender: r.owned.Start, Sequence: work.Sequence, IsUrgent: r.isUrgent}}
+	getCall := func(number uint64, isUrgent bool) *usageCall {
+		key := usageCallKey{r.fileSystem.FindOwner(number), isUrgent}
+		if r.calls[key] == nil {
+			r.calls[key] = &usageCall{request: &pb.UsageRequest{Sender: r.owned.Start, Sequence: work.Sequence, IsUrgent: isUrgent}}
 		}
-		return r.calls[partitionID]
+		return r.calls[key]
 	}
 	for _, due := range work.Reports {
-		if call := getCall(due.Report.Directory); due.IsQuery {
+		isUrgent := !due.IsQuery && (due.HasMoved || r.urgentSources[due.Change.Directory])
+		if call := getCall(due.Report.Directory, isUrgent); due.IsQuery {
 			call.queries, call.request.Queries = append(call.queries, due), append(call.request.Queries, due.Report.Directory)
 		} else {
 			call.reports, call.request.Reports = append(call.reports, due), append(call.request.Reports, due.Report)
-			call.request.IsUrgent = call.request.IsUrgent || due.HasMoved
 		}
 	}
 	if scanPage != nil {
@@ -204,7 +242,7 @@ func (r *usageRound) buildCalls(work namespace.UsageWork, scanPage *pb.UsageSett
 			if r.owned.Contains(claim.Inode) {
 				return false
 			}
-			request := getCall(claim.Inode).request
+			request := getCall(claim.Inode, false).request
 			request.Claims = append(request.Claims, claim)
 			return true
 		})
@@ -242,7 +280,8 @@ func (r *usageRound) sendCalls(ctx context.Context) {
 	var group errgroup.Group
 	var isRouteStale atomic.Bool
 	group.SetLimit(usageCallConcurrency)
-	for partitionID, call := range r.calls {
+	for key, call := range r.calls {
+		partitionID := key.partitionID
 		if _, isSilent := r.usage.silentRecipients.Load(partitionID); isSilent {
 			continue
 		}
@@ -341,6 +380,9 @@ func (e *exchange) serveUsage(ctx context.Context) error {
 	if e.setDisposition(disposition); disposition != partition.Done {
 		return nil
 	}
+	if request.IsUrgent && r.getStatus().hasUsageWork {
+		r.usage.urgent.add(request.Reports)
+	}
 	if request.IsCheck {
 		return e.serveQuotaCheck(ctx)
 	}
@@ -351,8 +393,6 @@ func (e *exchange) serveUsage(ctx context.Context) error {
 	e.response.QuotaFlags, e.response.UsageReply = r.findQuotaFlags(ctx, request.Sender, append(directories, request.Queries...))
 	if len(request.Reports)+len(request.Claims)+len(request.Queries) == 0 {
 		r.usage.notices.record(e.server.clock.Now())
-	} else if request.IsUrgent && r.getStatus().hasUsageWork {
-		r.usage.isUrgent.Store(true)
 	}
 	return nil
 }

@@ -244,6 +244,16 @@ func (t *Tables) applyReport(owned Range, report usageReport) {
 	}
 }
 
+// FindHighestOwnedAncestor returns the directory whose report passes on a change of directory to another partition.
+func (t *Tables) FindHighestOwnedAncestor(owned Range, directory uint64) uint64 {
+	for ancestor := range t.listAncestors(directory) {
+		if owned.Contains(ancestor) {
+			directory = ancestor
+		}
+	}
+	return directory
+}
+
 // ApplyUsageRequest applies the reports and the claims of another partition. The caller has checked that they are for this one.
 func (t *Tables) ApplyUsageRequest(owned Range, request *pb.UsageRequest) {
 	for _, claim := range request.Claims {
