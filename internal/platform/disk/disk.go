@@ -22,7 +22,7 @@ type FileSystem interface {
 	Create(path string) (File, error)
 	// Open opens a file for reading.
 	Open(path string) (File, error)
-	// OpenLog opens an existing file for durable writes.
+	// OpenLog opens an existing file for durable writes and uncached reads.
 	OpenLog(path string) (LogFile, error)
 	Rename(oldPath, newPath string) error
 	// RemoveAll removes a file or a directory tree. A missing path is not an error.
@@ -53,6 +53,8 @@ type File interface {
 type LogFile interface {
 	// WriteDurably writes data at offset. Both, and the address of data, are aligned to BlockSize.
 	WriteDurably(data []byte, offset int64) error
+	// ReadAt needs the same alignment.
+	io.ReaderAt
 	io.Closer
 }
 

@@ -64,9 +64,9 @@ func (System) Open(path string) (File, error) {
 // OpenLog implements FileSystem. A write is one system call, and bypasses the page cache where the
 // file system supports that (journal/wal-design.md).
 func (System) OpenLog(path string) (LogFile, error) {
-	file, err := os.OpenFile(path, os.O_WRONLY|unix.O_DSYNC|unix.O_DIRECT, 0)
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_DSYNC|unix.O_DIRECT, 0)
 	if errors.Is(err, unix.EINVAL) {
-		file, err = os.OpenFile(path, os.O_WRONLY|unix.O_DSYNC, 0)
+		file, err = os.OpenFile(path, os.O_RDWR|unix.O_DSYNC, 0)
 	}
 	if err != nil {
 		return nil, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/replication/wal"
 )
 
 const (
@@ -64,6 +65,8 @@ func (s *Store) removeUnusedFiles() {
 // and the entries that are retained for snapshots.
 func (s *Store) cleanSegments() error {
 	slackBytes, needsSegment := slackSegments*s.config.SegmentBytes, s.needsSegment.Swap(false)
+	cache := s.log.NewReadCache()
+	defer cache.Clear()
 	for activeSegment := s.log.DurableEnd().Segment(); ; {
 		segment, size := s.log.GetExtent()
 		if segment >= activeSegment || size <= slackBytes && !needsSegment {
@@ -82,10 +85,11 @@ func (s *Store) cleanSegments() error {
 			return nil
 		}
 		for _, r := range replicas {
-			if err := r.evacuateSegment(segment); err != nil {
+			if err := r.evacuateSegment(segment, cache); err != nil {
 				return err
 			}
 		}
+		cache.Clear()
 		s.evacuateTables(segment)
 		if err := s.log.ReleaseSegments(segment + 1); err != nil {
 			return err
@@ -154,7 +158,7 @@ func (r *Replica) getKeptOffsetLocked() uint64 {
 
 // evacuateSegment ends the replica's need for the oldest segment. It drops the entries there that a
 // checkpoint covers, and copies the others and the state to the end of the WAL.
-func (r *Replica) evacuateSegment(segment uint32) error {
+func (r *Replica) evacuateSegment(segment uint32, cache *wal.ReadCache) error {
 	for nextIndex := uint64(0); ; {
 		if r.store.log.PendingBytes() > copyChunkBytes {
 			if err := r.store.log.Flush(); err != nil {
@@ -166,7 +170,7 @@ func (r *Replica) evacuateSegment(segment uint32) error {
 			return nil
 		}
 		entries := make([]*raftpb.Entry, len(run.references))
-		err := r.readEntries(run.firstIndex, run.references, entries)
+		err := r.readEntries(cache, run.firstIndex, run.references, entries)
 		if err != nil && !errors.Is(err, errEntriesMoved) {
 			return err
 		}
@@ -215,7 +219,8 @@ func (r *Replica) appendCopy(run entryRun, entries []*raftpb.Entry) (isCopied bo
 	if !r.hasReferencesLocked(run.firstIndex, run.references) {
 		return false
 	}
-	record, copies := encodeEntries(nil, recordCopy, r.getHeaderLocked(run.firstIndex), entries, nil)
+	record, copies := make([]byte, 0, entryOverhead+sumLogBytes(run.references)), make([]entryReference, 0, len(entries))
+	record, copies = encodeEntries(record, recordCopy, r.getHeaderLocked(run.firstIndex), entries, copies)
 	addPosition(copies, r.store.log.Append(record, func() {
 		r.mutex.Lock()
 		defer r.mutex.Unlock()

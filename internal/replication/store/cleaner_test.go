@@ -3,6 +3,7 @@ package store
 import (
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -156,11 +157,37 @@ func TestSnapshotDuringCopyDoesNotReviveEntries(t *testing.T) {
 			}
 			return nil
 		})
-		require.NoError(t, r.evacuateSegment(1))
+		require.NoError(t, r.evacuateSegment(1, s.log.NewReadCache()))
 		require.NoError(t, s.log.Flush())
 
 		lastIndex, _ := openStore(t, newTestConfig(d.Crash())).GetReplica(1).LastIndex()
 		require.EqualValues(t, 5, lastIndex)
+	})
+}
+
+func TestCleanerReadsScatteredEntriesInFewCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := memorydisk.New(1)
+		config := newTestConfig(d)
+		config.Tuning = Tuning{SegmentBytes: 1 << 20}
+		s := openStore(t, config)
+		var readCount atomic.Int64
+		d.SetFault(func(operation memorydisk.Operation, _ string) error {
+			if operation == memorydisk.OperationRead {
+				readCount.Add(1)
+			}
+			return nil
+		})
+		quiet, busy := createReplica(t, s, 1), createReplica(t, s, 2)
+		var lastIndex uint64
+		for segment := uint32(0); segment < 4; segment, _ = s.log.GetExtent() {
+			lastIndex = appendEntries(t, quiet, 1)
+			commitCheckpoint(t, busy, appendEntries(t, busy, 100), "")
+			synctest.Wait()
+		}
+		require.Greater(t, lastIndex, uint64(100))
+		require.LessOrEqual(t, readCount.Load(), int64(1+2+4), "one for each 256 KiB of three segments")
+		requireEntries(t, openStore(t, newTestConfig(d.Crash())).GetReplica(1), 2, lastIndex)
 	})
 }
 

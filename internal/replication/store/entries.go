@@ -31,7 +31,7 @@ func (r *Replica) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	for {
 		entries, uncached, err := r.getCachedEntries(lo, hi, maxSize)
 		if err == nil && len(uncached) > 0 {
-			err = r.readEntries(lo, uncached, entries)
+			err = r.readEntries(nil, lo, uncached, entries)
 		}
 		if err == nil {
 			return entries, nil
@@ -103,9 +103,9 @@ func (r *Replica) getCachedEntries(lo, hi, maxSize uint64) (entries []*raftpb.En
 	return entries, uncached, nil
 }
 
-// readEntries reads durable entries from the WAL into the start of entries.
-func (r *Replica) readEntries(firstIndex uint64, references []entryReference, entries []*raftpb.Entry) error {
-	err := r.store.readReferences(firstIndex, references, entries)
+// readEntries reads durable entries from the WAL into the start of entries. cache may be nil.
+func (r *Replica) readEntries(cache *wal.ReadCache, firstIndex uint64, references []entryReference, entries []*raftpb.Entry) error {
+	err := r.store.readReferences(cache, firstIndex, references, entries)
 	if err == nil {
 		return nil
 	}
@@ -138,16 +138,19 @@ type entryWithFields struct {
 	entryType   raftpb.EntryType
 }
 
-func (s *Store) readReferences(firstIndex uint64, references []entryReference, entries []*raftpb.Entry) error {
+func (s *Store) readReferences(cache *wal.ReadCache, firstIndex uint64, references []entryReference, entries []*raftpb.Entry) error {
 	fields := make([]entryWithFields, len(references))
 	data := make([]byte, 0, sumLogBytes(references)-int64(len(references))*entryOverhead)
 	var window []byte
 	var windowStart wal.Position
 	for i, reference := range references {
 		if reference.position < windowStart || reference.getEnd() > windowStart+wal.Position(len(window)) {
-			size := getReadSize(references[i:])
+			size, readAt := int(reference.size), cache.ReadAt
+			if cache == nil {
+				size, readAt = getReadSize(references[i:]), s.log.ReadAt
+			}
 			window, windowStart = slices.Grow(window[:0], size)[:size], reference.position
-			if err := s.log.ReadAt(window, windowStart); errors.Is(err, io.EOF) {
+			if err := readAt(window, windowStart); errors.Is(err, io.EOF) {
 				return fmt.Errorf("%w: WAL segment %d is truncated", ErrDamaged, windowStart.Segment())
 			} else if err != nil {
 				return classifyMissing(err)
