@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 )
 
 const (
@@ -27,7 +28,9 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	e := encoder{writer: w}
 	header := binary.LittleEndian.AppendUint32([]byte(formatMagic), formatVersion)
 	e.writeBytes(binary.LittleEndian.AppendUint64(header, uint64(s.entryCount)))
-	e.frame = make([]byte, frameHeaderLength, frameHeaderLength+min(maxFrameLength, s.pageCount*pageSize))
+	buffer := frameBuffers.Get().(*frameBuffer)
+	defer frameBuffers.Put(buffer)
+	e.frame = buffer[:frameHeaderLength]
 	if root != nil {
 		e.encodeLeaves(root)
 		e.flushFrame()
@@ -35,6 +38,10 @@ func (s *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	e.flushFrame() // An empty frame ends the stream.
 	return e.byteCount, e.err
 }
+
+type frameBuffer [frameHeaderLength + maxFrameLength]byte
+
+var frameBuffers = sync.Pool{New: func() any { return new(frameBuffer) }}
 
 type encoder struct {
 	writer    io.Writer

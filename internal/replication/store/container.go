@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -23,6 +24,10 @@ const (
 	// checkpointSyncBytes bounds the dirty pages whose write-back can delay a WAL commit.
 	checkpointSyncBytes = 4 << 20
 )
+
+type blockBuffer [blockHeaderSize + checkpointBlockSize]byte
+
+var blockBuffers = sync.Pool{New: func() any { return new(blockBuffer) }}
 
 type checkpointWriter struct {
 	file         disk.File
@@ -45,7 +50,9 @@ func (w *checkpointWriter) writeFile(header *pb.StoredCheckpoint, writePayload f
 		return err
 	}
 	w.offset = int64(len(checkpointMagic))
-	w.block = append(make([]byte, blockHeaderSize), encoded...)
+	buffer := blockBuffers.Get().(*blockBuffer)
+	defer blockBuffers.Put(buffer)
+	w.block = append(buffer[:blockHeaderSize], encoded...)
 	w.flushBlock()
 	if err := writePayload(w); err != nil {
 		return err
