@@ -31,6 +31,9 @@ func (k TransactionKey) compare(other TransactionKey) int {
 // Intents iterates over the unresolved intents, which are immutable.
 func (p *Partition) Intents() iter.Seq2[TransactionKey, *pb.Intent] { return maps.All(p.intents) }
 
+// HasIntent reports whether a transaction has an unresolved intent.
+func (p *Partition) HasIntent(key TransactionKey) bool { return p.intents[key] != nil }
+
 // Decisions iterates over the committed transactions that some participant may not have resolved.
 func (p *Partition) Decisions() iter.Seq2[TransactionKey, []*pb.Participant] {
 	return maps.All(p.decisions)

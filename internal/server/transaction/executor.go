@@ -128,6 +128,8 @@ type Executor struct {
 	lastFirstAttemptTime atomic.Int64
 	// silentParticipants maps the ids of the partitions whose last request got no response to the time.Time of that failure.
 	silentParticipants sync.Map
+	// admittedPrepares has the partition.TransactionKey of each running call of Prepare that has had its turn.
+	admittedPrepares sync.Map
 
 	mutex       sync.Mutex
 	lastCounter uint64

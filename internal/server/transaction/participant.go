@@ -37,6 +37,9 @@ func (x *Executor) Prepare(ctx context.Context, request *pb.TransactionRequest) 
 	if !x.admitPrepare(ctx, preparer, request) {
 		return partition.Outcome{Disposition: partition.Locked}, nil
 	}
+	key := partition.GetTransactionKey(request.Prepare.Id)
+	x.admittedPrepares.Store(key, preparer)
+	defer x.admittedPrepares.CompareAndDelete(key, preparer)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), x.getCallTimeout()) // The coordinator waits as long.
 	defer cancel()
 	var revoked revocation
@@ -54,7 +57,7 @@ func (x *Executor) Prepare(ctx context.Context, request *pb.TransactionRequest) 
 // admitPrepare reports whether a prepare has its turn. Only a batch waits for it, since it holds neither an intent nor a turn.
 func (x *Executor) admitPrepare(ctx context.Context, preparer *ticket, request *pb.TransactionRequest) bool {
 	keys, hadTurn := listLockedKeys(request.Prepare.Steps), preparer.hasTurn
-	if preparer.hasTurn = false; hadTurn && preparer.hasOvertaken {
+	if preparer.hasTurn = false; hadTurn && preparer.hasOvertaken || x.isRepeated(request.Prepare) {
 		return true
 	}
 	if hadTurn { // The reads and local mutations that are waiting now have arrived after its claim.
@@ -64,6 +67,16 @@ func (x *Executor) admitPrepare(ctx context.Context, preparer *ticket, request *
 		ctx = getCanceledContext()
 	}
 	return x.queues.waitForTurn(ctx, preparer, keys, x.getStallPolicy())
+}
+
+// isRepeated reports whether an earlier request of the same transaction has had its turn. The tickets that precede prepare are
+// then that request's own, or wait for its intent.
+func (x *Executor) isRepeated(prepare *pb.Prepare) (isRepeated bool) {
+	key := partition.GetTransactionKey(prepare.Id)
+	if _, isRepeated = x.admittedPrepares.Load(key); !isRepeated {
+		x.inspect(func(state *partition.Partition) { isRepeated = state.HasIntent(key) })
+	}
+	return isRepeated
 }
 
 // FinishPrepare takes the outcome of a direct prepare.
