@@ -65,7 +65,7 @@ func (c *controller) listCandidates(storeID uint64, accept func(*partition) bool
 		loadScale := max(1, c.servers[storeID].averageLoad/max(1, float64(c.servers[storeID].load)))
 		for id := range c.servers[storeID].Partitions {
 			p := c.partitions[id]
-			if !accept(p) || !c.isStable(p) || c.hasUnavailableRoot(p.fileSystem) {
+			if !accept(p) || !c.isStable(p) || c.hasUnavailableRoot(p.fileSystem) || c.needsSlowDisk(p) {
 				continue
 			}
 			if count++; count > maxCandidates || !yield(placement.Candidate{PartitionID: id, Servers: p.countedSet, Load: loadScale * float64(p.load),

@@ -108,6 +108,13 @@ func (c *controller) markSlow(s *server, cause pb.SlowCause) {
 	state.observationTime = now
 }
 
+// needsSlowDisk reports whether every commit of p waits for a slow disk. A change of its leader then takes several slow syncs.
+func (c *controller) needsSlowDisk(p *partition) bool {
+	return !multiraft.IsQuorum(p.record.Group, func(voter *pb.GroupMember) bool {
+		return c.servers[voter.StoreId].slowness.cause != pb.SlowCause_SLOW_CAUSE_DISK
+	})
+}
+
 // evacuateLeaders transfers each partition that source leads to the least loaded voter that is not slow.
 func (c *controller) evacuateLeaders(source *server) {
 	for _, p := range source.led {

@@ -123,3 +123,30 @@ func TestDelaysThatMoveNoLeader(t *testing.T) {
 		})
 	}
 }
+
+// The move of a leader's replica needs an election, during which such a partition would be unavailable for several slow syncs.
+func TestBalancingSkipsThePartitionsOfASlowMajority(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 4}, func(t *testing.T, c cluster) {
+		_, stopLoad := startSlownessTest(t, c)
+		defer stopLoad()
+		slowServers := c.Servers()[:2]
+		for _, node := range slowServers {
+			node.Disk.SetSyncLatency(400 * time.Millisecond)
+			defer node.Disk.SetSyncLatency(0)
+		}
+		c.waitUntil(10*time.Second, "both servers are slow", func() bool {
+			return !slices.ContainsFunc(slowServers, func(node *testcluster.Node) bool {
+				return c.getServerInfo(node).SlowCause != pb.SlowCause_SLOW_CAUSE_DISK
+			})
+		})
+		added := []*testcluster.Node{c.AddServer(), c.AddServer(), c.AddServer()}
+		time.Sleep(30 * time.Second)
+		require.Positive(t, c.countReplicas(added[0])+c.countReplicas(added[1])+c.countReplicas(added[2]), "the other partitions are balanced")
+		for _, partition := range c.listPartitions("show")[1:] { // The root gets five replicas.
+			hasReplica := func(node *testcluster.Node) bool {
+				return slices.ContainsFunc(partition.Replicas, func(r *pb.ReplicaInfo) bool { return r.ServerName == node.Name })
+			}
+			require.False(t, hasReplica(slowServers[0]) && hasReplica(slowServers[1]) && slices.ContainsFunc(added, hasReplica), "partition %d has moved", partition.Id)
+		}
+	})
+}
