@@ -16,6 +16,7 @@ func (o *operation) cancelSequence(x *exchange) bool {
 	defer o.client.releaseExchange(cancellation)
 	cancellation.setMutation(pb.MutationKind_MUTATION_KIND_CANCEL, x.owner, "")
 	cancellation.entry, cancellation.session.Sequence, cancellation.request.Session = x.entry, x.session.Sequence, &x.session
+	cancellation.firstSentAt, cancellation.deadline = x.firstSentAt, o.client.clock.Now()+routeSuspicionDelay
 	if o.send(cancellation, false) != nil {
 		return false
 	}
@@ -29,7 +30,7 @@ func (o *operation) renewSession(x *exchange) {
 	renewal := o.client.acquireExchange()
 	defer o.client.releaseExchange(renewal)
 	renewal.setMutation(pb.MutationKind_MUTATION_KIND_CANCEL, x.owner, "")
-	renewal.entry = x.entry
+	renewal.entry, renewal.firstSentAt = x.entry, x.firstSentAt
 	o.beginRenewalSequence(x.entry.PartitionId, &renewal.session)
 	defer o.endMutation(renewal)
 	if o.send(renewal, false) == nil {

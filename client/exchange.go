@@ -40,6 +40,10 @@ type exchange struct {
 	search router.LeaderSearch
 	// firstSentAt is the clock's time at the first attempt, or zero before it.
 	firstSentAt time.Duration
+	// deadline is the clock's time at which the retries end, or zero for the first attempt.
+	deadline time.Duration
+	// attemptCount includes probes. overloadCount is the number of searches that ended with a refusal for overload.
+	attemptCount, overloadCount int
 	// mayApply is set once an attempt of the mutation has ended without a definite answer.
 	mayApply bool
 	// furtherSequenceCount is the number of sequences after that of session that a batch uses.

@@ -17,12 +17,14 @@ const (
 	// slowLeaderTimeout bounds the wait for one attempt while the other replicas still name its server
 	// as the leader. The next attempt joins a transaction that is still running.
 	slowLeaderTimeout = 10 * time.Second
+	// queuedAttemptTimeout replaces it while that server announces a backlog, to which every repetition would add.
+	queuedAttemptTimeout = 20 * time.Second
 	// After an overload refusal, the delay is the age of the request within these bounds, before jitter.
 	minOverloadBackoff = 50 * time.Millisecond
 	maxOverloadBackoff = time.Second
 	// routeSuspicionDelay is the age at which a request that a server keeps deferring checks the route.
 	routeSuspicionDelay = time.Second
-	// sessionRenewalInterval leaves slowLeaderTimeout and a slow commit of the 60 s after which an idle session can expire.
+	// sessionRenewalInterval leaves queuedAttemptTimeout and a slow commit of the 60 s after which an idle session can expire.
 	sessionRenewalInterval = 20 * time.Second
 )
 
@@ -128,10 +130,15 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 		return errWindowFull
 	}
 	c.counters.requests.Add(1)
+	x.attemptCount++
+	timing := rpc.Timing{Age: now - x.firstSentAt, Timeout: min(c.timeout, queuedAttemptTimeout)}
+	if x.deadline != 0 {
+		timing.Timeout = min(max(x.deadline-now, router.SilenceTimeout), queuedAttemptTimeout)
+	}
 	if isQueued {
-		c.caller.Queue(&x.search, now, x.leader, entry, x.method, &x.request, &x.response)
+		c.caller.Queue(&x.search, now, timing, x.leader, entry, x.method, &x.request, &x.response)
 	} else {
-		c.caller.Start(&x.search, now, x.leader, entry, x.method, &x.request, &x.response)
+		c.caller.Start(&x.search, now, timing, x.leader, entry, x.method, &x.request, &x.response)
 	}
 	return nil
 }
@@ -153,7 +160,7 @@ func (o *operation) complete(x *exchange) error {
 // waitForResult is complete without the end of the sequence.
 func (o *operation) waitForResult(x *exchange) error {
 	c := o.client
-	defer func() { x.firstSentAt = 0 }() // The caller may reuse x for another inode number.
+	defer func() { x.firstSentAt, x.deadline, x.attemptCount, x.overloadCount = 0, 0, 0, 0 }() // The caller may reuse x for another inode number.
 	startedAt, timeout := x.search.StartedAt(), c.timeout
 	if o.failures[x.entry.PartitionId] != nil {
 		timeout = 0
@@ -192,6 +199,9 @@ func (o *operation) waitForResult(x *exchange) error {
 		}
 		if age := c.clock.Now() - startedAt; age < timeout && c.getInterruption(o.ctx) == nil {
 			delay := o.prepareRetry(x, outcome.Address, cause, age)
+			if x.response.Status == pb.Status_STATUS_OVERLOADED && c.clock.Now()-x.search.StartedAt() > 4*(timeout-age) {
+				delay = timeout - age // The next attempt would still be in the queue at the timeout, with an unknown outcome.
+			}
 			// The oldest mutation of a session renews it for all.
 			if isOldest := x.session.Sequence != 0 && x.session.Sequence == x.session.LowestUnfinishedSequence; isOldest && min(age-renewedAge, timeout-age) >= sessionRenewalInterval {
 				renewedAge = age
@@ -204,7 +214,7 @@ func (o *operation) waitForResult(x *exchange) error {
 			return o.abandon(x, cause, interruption)
 		}
 		c.counters.retries.Add(1)
-		x.wasRetried = true
+		x.wasRetried, x.deadline = true, startedAt+timeout
 		var err error
 		if x.isPipelined {
 			err = o.send(x, false)
@@ -233,7 +243,10 @@ func (o *operation) waitForSearch(x *exchange, deadline time.Duration) (router.O
 	if count := uint64(outcome.ExtraAttemptCount); count > 0 {
 		c.counters.requests.Add(count)
 		c.counters.retries.Add(count)
-		x.wasRetried = true
+		x.wasRetried, x.attemptCount = true, x.attemptCount+outcome.ExtraAttemptCount
+	}
+	if err == nil && x.response.Status == pb.Status_STATUS_OVERLOADED || err != nil && errors.Is(err, rpc.ErrOverloaded) {
+		x.overloadCount++
 	}
 	if x.isMutation() && (outcome.MayHaveExecuted || err == nil && x.response.Status == pb.Status_STATUS_UNKNOWN_OUTCOME) {
 		x.mayApply = true
@@ -303,7 +316,7 @@ func (o *operation) prepareRetry(x *exchange, responder string, cause error, age
 	switch {
 	case status == pb.Status_STATUS_OVERLOADED || errors.Is(cause, rpc.ErrOverloaded):
 		limit := min(max(age, minOverloadBackoff), maxOverloadBackoff)
-		return limit - rand.N(limit/2)
+		return limit - rand.N(limit/2) - (o.client.clock.Now() - x.search.StartedAt()) // The wait in a queue counts as backoff.
 	case status == pb.Status_STATUS_SESSION_EXPIRED:
 		o.endMutation(x)
 		if x.response.AppliedIndex > x.session.ObservedIndex {
@@ -333,7 +346,18 @@ func (o *operation) abandon(x *exchange, cause, interruption error) error {
 	} else {
 		o.recordFailure(x.entry.PartitionId, cause)
 	}
+	if !errors.Is(cause, interruption) {
+		cause = fmt.Errorf("%w (%s)", cause, o.describeAttempts(x))
+	}
 	return o.client.addLimitError(newAbandonedError(x.mayApply, cause, interruption))
+}
+
+// describeAttempts returns what explains a timeout, besides the cause of the last attempt.
+func (o *operation) describeAttempts(x *exchange) string {
+	c := o.client
+	leader := c.caller.GetLeader(x.entry)
+	return fmt.Sprintf("%d attempts in %s, %d refused for overload; last known leader %s: %s",
+		x.attemptCount, (c.clock.Now() - x.firstSentAt).Round(time.Millisecond), x.overloadCount, leader, c.pool.DescribeConnection(leader))
 }
 
 func (o *operation) recordFailure(partitionID uint64, cause error) {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"io/fs"
 	"sync"
 	"syscall"
@@ -126,8 +127,11 @@ func TestLaterRefusalsDoNotSettleAnUnknownOutcome(t *testing.T) {
 
 func TestOverloadRefusalsBackOff(t *testing.T) {
 	runWithScript(t, []*pb.Response{{Status: pb.Status_STATUS_OVERLOADED}}, func(t *testing.T, f *FileSystem, s *scriptedServer) {
-		require.ErrorIs(t, f.Unlink(t.Context(), "a"), ErrUnavailable)
-		require.Less(t, len(s.getSessions()), 60)
+		err := f.Unlink(t.Context(), "a")
+		require.ErrorIs(t, err, ErrUnavailable)
+		count := len(s.getSessions())
+		require.Less(t, count, 60)
+		require.ErrorContains(t, err, fmt.Sprintf("the server is overloaded (%d attempts in 30s, %[1]d refused for overload; last known leader server:1: connected", count))
 	})
 }
 

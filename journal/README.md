@@ -65,6 +65,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [Fair queueing by cost](fair-queueing.md)
 - [Clients that amplify an overload](overload-amplification.md)
 - [Shedding, and budgets for retries and probes](overload-shedding.md)
+- [Order by age instead of shedding](overload-order.md)
 - [TLS handshakes when a farm starts](handshake-storms.md)
 - [Slow servers](slow-servers.md)
 - [Stalls when a zone is lost and when it returns](returning-servers.md)

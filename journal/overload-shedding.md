@@ -1,5 +1,7 @@
 # Shedding, and budgets for retries and probes
 
+The refusals after 500 ms have since been [replaced](overload-order.md).
+
 ## Problem
 
 At three times their capacity, servers refused nothing, and clients added requests: once replies took over a second, every waiting call probed the

@@ -34,6 +34,7 @@ func (e *exchange) getFlow() clientFlow {
 	index := slices.IndexFunc(c.flows, func(flow clientFlow) bool { return flow.fileSystem == target })
 	if index < 0 {
 		index, c.flows = len(c.flows), append(c.flows, clientFlow{target, target.scheduling.NewClient(), new(atomic.Int64)})
+		c.flows[index].client.AnnounceBacklog = conn.AnnounceBacklog
 		c.flows[index].listingCost.Store(firstListingCost)
 	}
 	if index > 0 {

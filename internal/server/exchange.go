@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -44,6 +45,7 @@ type exchange struct {
 	ticket     scheduling.Ticket
 	isRead     bool
 	size, cost int
+	readDelay  time.Duration
 	// limit is the rule that has delayed or refused the request, or nil.
 	limit *pb.ClientRule
 	// valueBuffer, if set, is the pool's element that backs response.Value.

@@ -55,7 +55,9 @@ func (s *server) newForwardingHandler(method pb.Method) func(*rpc.ServerConn, ui
 
 func (e *exchange) forwardRequest(leader *pb.GroupMember, method pb.Method, request rpc.Message) {
 	s, response := e.server, new(pb.Response)
-	call := s.forwardingPool.Start(e.replica.getAddress(leader), rpc.Method(method), request, response)
+	timing := rpc.GetTiming(e.requestID)
+	timing.Timeout = min(timing.Timeout, forwardingTimeout)
+	call := s.forwardingPool.StartWithTiming(e.replica.getAddress(leader), rpc.Method(method), request, response, timing, false)
 	s.forwardedCount.Add(1)
 	passReply := func(ctx context.Context) {
 		defer s.forwardedCount.Add(-1)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"fmt"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -62,7 +63,7 @@ func (s *scheduler) requestTick() {
 
 // schedule starts a read or a mutation of a client, now or in its turn.
 func (e *exchange) schedule(isRead bool, size int) {
-	e.flow, e.isRead, e.size = e.getFlow(), isRead, size
+	e.flow, e.isRead, e.size, e.readDelay = e.getFlow(), isRead, size, e.conn.GetReadDelay()
 	if rules := e.replica.getStatus().clientRules; len(rules.GetRules()) > 0 {
 		e.applyRules(rules)
 	} else {
@@ -73,7 +74,9 @@ func (e *exchange) schedule(isRead bool, size int) {
 func (e *exchange) submit() {
 	s := e.server.scheduler
 	e.cost = e.estimateCost()
-	switch s.Submit(&e.ticket, e, e.flow.client, e.cost, s.getTime()) {
+	timing := rpc.GetTiming(e.requestID)
+	arrival := scheduling.Arrival{Age: timing.Age, Timeout: timing.Timeout, ReadDelay: e.readDelay}
+	switch s.Submit(&e.ticket, e, e.flow.client, e.cost, arrival, s.getTime()) {
 	case scheduling.Started:
 		e.Start()
 	case scheduling.Refused:
@@ -82,7 +85,17 @@ func (e *exchange) submit() {
 	}
 }
 
-// Refuse implements scheduling.Job. Unlike refuseOverloaded, it makes the client limit its requests on this connection.
+// Expire implements scheduling.Job. A client that states no timeout states no age either, so it must send less for the queue to shorten.
+func (e *exchange) Expire() {
+	if rpc.GetTiming(e.requestID).Timeout == 0 {
+		e.Refuse()
+		return
+	}
+	e.refuse(pb.Status_STATUS_OVERLOADED, fmt.Sprintf("the server is overloaded: the request waited %s in its queue, which has %d others",
+		(e.server.scheduler.getTime()-e.ticket.GetSentAt()).Round(time.Millisecond), e.server.scheduler.GetQueuedCount()))
+}
+
+// Refuse ends a request for which a queue has no room. Unlike refuseOverloaded, it makes the client limit its requests on this connection.
 func (e *exchange) Refuse() {
 	e.response.Status = pb.Status_STATUS_OVERLOADED
 	e.server.recorder.End(&e.trace, &e.request, &e.response, e.getHost())

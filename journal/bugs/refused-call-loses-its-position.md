@@ -1,12 +1,25 @@
-# Under saturation, a refused call loses its position until it times out
+# Under saturation, a refused call lost its position until it timed out
 
-Open. An independent tester offered 2,500 frames/s from 1,000 clients to servers that carry 900. The mean call took 1.6 s, but 37 to 2,424 calls timed out, after 4 to 14 refusals each.
+## Found by
 
-1. A retry is a new request, so it joins the end of the connection's `held` queue, behind younger calls.
-2. About 19% of the replies on connections with a window were refusals, not 3%. By reading, `widen` adds a call every 500 ms, which is also the latency of a refusal.
-3. `slowLeaderTimeout` includes the time in `held`, so an attempt is often cancelled just after it was sent.
+An independent tester, after 4,173 unexplained timeouts on 500 machines.
 
-Fix to try: order `held` by the time of the first attempt, start `slowLeaderTimeout` when the request is written, and widen only while no reply arrives. The tester's patch
-for 1 had 13 timeouts against 88, and that for 1 and 3 had 42 against 2,424.
+## Symptom
 
-Test: `TestKnownBugRefusedCallLosesItsPosition` shows the first cause. The timeouts need servers that lack CPU, which virtual time does not model.
+1,000 clients offered 2,500 frames/s to servers that carry 900. The mean call took 1.6 s, but 37 to 2,424 calls timed out, after 4 to 14 refusals each.
+
+## Cause
+
+1. A server refused every request that had waited 500 ms. That was 19% of the replies on connections with a window, not the 3% of the design.
+2. A retry was a new request, so it joined the end of the connection's `held` queue, behind younger calls.
+3. The attempt's timeout of 10 s included the time in `held`, so an attempt was often cancelled just after it was sent, and started at the end again.
+4. Every connection had the same window of two requests, so a client with 45 calls for one server waited 20 times as long as one with two.
+
+## Fix
+
+Every attempt states the age of its call, every queue is ordered by that, and no request is refused for its delay alone. See [the design](../overload-order.md).
+
+## Test
+
+`TestRefusedCallKeepsItsPosition`, `TestTimingIncludesTheWaitInTheClient`, `TestBacklogStartsByTheAgeOfItsCalls` and `TestRetryPassesTheYoungerRequestsOfItsClient`.
+The timeouts themselves need servers that lack CPU, which virtual time does not model.

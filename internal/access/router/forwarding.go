@@ -76,13 +76,11 @@ func (s *LeaderSearch) dropForwarder() {
 
 func (s *LeaderSearch) startAttempt(address string, now time.Duration, isQueued bool) attempt {
 	started, pool := attempt{address: address, sentAt: now}, s.caller.pool
-	switch forwarder := s.getForwarder(address); {
-	case forwarder != "":
-		started.call, started.forwarder = pool.Start(forwarder, rpc.Method(getForwardingMethod(s.method)), s.request, s.response), forwarder
-	case isQueued:
-		started.call = pool.Queue(address, rpc.Method(s.method), s.request, s.response)
-	default:
-		started.call = pool.Start(address, rpc.Method(s.method), s.request, s.response)
+	timing := s.timing.Advance(now - s.timedAt)
+	if forwarder := s.getForwarder(address); forwarder != "" {
+		started.call, started.forwarder = pool.StartWithTiming(forwarder, rpc.Method(getForwardingMethod(s.method)), s.request, s.response, timing, false), forwarder
+	} else {
+		started.call = pool.StartWithTiming(address, rpc.Method(s.method), s.request, s.response, timing, isQueued)
 	}
 	return started
 }

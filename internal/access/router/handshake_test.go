@@ -125,7 +125,7 @@ func (g *tlsGroup) call(t *testing.T, method pb.Method, timeout time.Duration) (
 	var search LeaderSearch
 	var response pb.Response
 	request := &pb.Request{Read: &pb.Read{Kind: pb.ReadKind_READ_KIND_LOOKUP}}
-	g.caller.Start(&search, clock.Virtual{}.Now(), g.caller.GetLeader(g.entry), g.entry, method, request, &response)
+	g.caller.Start(&search, clock.Virtual{}.Now(), rpc.Timing{}, g.caller.GetLeader(g.entry), g.entry, method, request, &response)
 	_, err := search.Wait(t.Context(), timeout)
 	return response.Message, err
 }

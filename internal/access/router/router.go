@@ -86,7 +86,7 @@ func NewCaller(pool *rpc.Pool, source clock.Clock) *Caller {
 // and resets response. The error is that of ctx, or it matches ErrNoLeader and the last cause.
 func (c *Caller) Call(ctx context.Context, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) (Outcome, error) {
 	var search LeaderSearch
-	c.Start(&search, c.clock.Now(), c.GetLeader(entry), entry, method, request, response)
+	c.Start(&search, c.clock.Now(), rpc.Timing{}, c.GetLeader(entry), entry, method, request, response)
 	return search.Wait(ctx, searchTimeout)
 }
 
@@ -98,31 +98,31 @@ func (c *Caller) CallUntilDeadline(ctx context.Context, entry *pb.RouteEntry, me
 // CallWithSilenceTimeout is CallUntilDeadline with another delay of the first probe.
 func (c *Caller) CallWithSilenceTimeout(ctx context.Context, silenceTimeout time.Duration, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) (Outcome, error) {
 	var search LeaderSearch
-	c.Start(&search, c.clock.Now(), c.GetLeader(entry), entry, method, request, response)
+	c.Start(&search, c.clock.Now(), rpc.Timing{}, c.GetLeader(entry), entry, method, request, response)
 	search.SetSilenceTimeout(silenceTimeout)
 	deadline, _ := ctx.Deadline()
 	return search.Wait(ctx, max(searchTimeout, time.Until(deadline)))
 }
 
 // Start begins a search by sending the request to leader, a result of GetLeader. now is a recent reading
-// of the clock. LeaderSearch.Wait must follow.
-func (c *Caller) Start(search *LeaderSearch, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
-	c.initializeSearch(search, now, leader, entry, method, request, response)
+// of the clock, and timing that of the request at now. LeaderSearch.Wait must follow.
+func (c *Caller) Start(search *LeaderSearch, now time.Duration, timing rpc.Timing, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
+	c.initializeSearch(search, now, timing, leader, entry, method, request, response)
 	search.startFirstAttempt(leader, now)
 }
 
 // Queue is Start without the write, which happens when the pool is flushed for leader or at LeaderSearch.Wait.
-func (c *Caller) Queue(search *LeaderSearch, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
-	c.initializeSearch(search, now, leader, entry, method, request, response)
+func (c *Caller) Queue(search *LeaderSearch, now time.Duration, timing rpc.Timing, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
+	c.initializeSearch(search, now, timing, leader, entry, method, request, response)
 	search.isQueued = true
 	search.startFirstAttempt(leader, now)
 }
 
-func (c *Caller) initializeSearch(search *LeaderSearch, now time.Duration, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
+func (c *Caller) initializeSearch(search *LeaderSearch, now time.Duration, timing rpc.Timing, leader string, entry *pb.RouteEntry, method pb.Method, request *pb.Request, response *pb.Response) {
 	request.PartitionId = entry.PartitionId
 	*search = LeaderSearch{
 		caller: c, entry: entry, method: method, request: request, response: response,
-		startedAt: now, knownLeader: leader,
+		startedAt: now, timing: timing, timedAt: now, knownLeader: leader,
 	}
 }
 

@@ -22,12 +22,14 @@ type group struct {
 	caller  *Caller
 	entry   *pb.RouteEntry
 
-	mutex         sync.Mutex
-	leader        string
-	term          uint64
-	leaderDelay   time.Duration
-	isMoved       bool
-	isOverloaded  bool
+	mutex        sync.Mutex
+	leader       string
+	term         uint64
+	leaderDelay  time.Duration
+	isMoved      bool
+	isOverloaded bool
+	// backlog is announced with each request, unless it is zero.
+	backlog       time.Duration
 	requestCounts map[string]int
 	// servesFollowerReads makes every replica answer.
 	servesFollowerReads bool
@@ -78,6 +80,9 @@ func (g *group) handleRequest(address string, conn *rpc.ServerConn, requestID ui
 	case g.isOverloaded:
 		conn.ReplyOverloaded(requestID)
 	default:
+		if g.backlog > 0 {
+			conn.AnnounceBacklog(g.backlog)
+		}
 		time.AfterFunc(g.leaderDelay, func() { conn.Reply(requestID, &pb.Response{Inode: 42}) })
 	}
 }
@@ -104,12 +109,32 @@ func (g *group) getRequestCount(addresses ...string) (count int) {
 func (g *group) call(ctx context.Context, timeout time.Duration) (Outcome, error) {
 	var search LeaderSearch
 	var response pb.Response
-	g.caller.Start(&search, clock.Virtual{}.Now(), g.caller.GetLeader(g.entry), g.entry, pb.Method_METHOD_READ, &pb.Request{}, &response)
+	g.caller.Start(&search, clock.Virtual{}.Now(), rpc.Timing{}, g.caller.GetLeader(g.entry), g.entry, pb.Method_METHOD_READ, &pb.Request{}, &response)
 	outcome, err := search.Wait(ctx, timeout)
 	if err == nil && (response.Inode != 42 || response.Status != pb.Status_STATUS_OK || response.LeaderAddress != "") {
 		err = errors.New("unexpected response: " + response.String())
 	}
 	return outcome, err
+}
+
+func TestAnnouncedBacklogDelaysProbesUntilItsEnd(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, g *group) {
+		g.update(func() { g.leaderDelay, g.backlog = 3*time.Second, 4*time.Second })
+		outcome, err := g.call(t.Context(), 10*time.Second)
+		require.NoError(t, err)
+		require.Zero(t, outcome.ExtraAttemptCount)
+
+		time.Sleep(latencyMemory)
+		time.AfterFunc(time.Second, func() {
+			g.network.Pause("a")
+			g.update(func() { g.leader, g.term, g.leaderDelay = "b:1", 2, 0 })
+		})
+		startedAt := time.Now()
+		outcome, err = g.call(t.Context(), 10*time.Second)
+		require.NoError(t, err)
+		require.Equal(t, "b:1", outcome.Address)
+		require.Less(t, time.Since(startedAt), g.backlog+SilenceTimeout)
+	})
 }
 
 func TestCallFollowsAndRemembersAHintOutsideTheRoute(t *testing.T) {

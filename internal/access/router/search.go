@@ -50,6 +50,9 @@ type LeaderSearch struct {
 
 	startedAt time.Duration
 	deadline  time.Duration
+	// timing is that of the request at timedAt.
+	timing  rpc.Timing
+	timedAt time.Duration
 	// knownLeader was the most likely leader when primary was sent.
 	knownLeader string
 	primary     attempt
@@ -62,9 +65,10 @@ type LeaderSearch struct {
 	aliveAt time.Duration
 
 	// The current round tries each address once.
-	visited      []string
-	hasFollower  bool
-	isOverloaded bool
+	visited     []string
+	hasFollower bool
+	// overloadedAddress is the last server that has refused an attempt for overload, or empty.
+	overloadedAddress string
 
 	lastError   error
 	lastAddress string
@@ -84,7 +88,8 @@ func (s *LeaderSearch) SetSilenceTimeout(timeout time.Duration) { s.silenceTimeo
 
 // Wait completes the search, with the results of Caller.Call. It waits for a slow server for as long as
 // the other replicas name it as the leader, until timeout after the start of the search. The last attempt
-// gets SilenceTimeout regardless, since an unread refusal would count as an unknown outcome.
+// gets SilenceTimeout regardless, since an unread refusal would count as an unknown outcome. While the server
+// announces a backlog, the search can last for the timeout that it has stated at its start.
 func (s *LeaderSearch) Wait(ctx context.Context, timeout time.Duration) (Outcome, error) {
 	s.deadline = s.StartedAt() + timeout
 	var err error
@@ -229,7 +234,9 @@ func (s *LeaderSearch) handleError(failed *attempt, err error) {
 	}
 	address := failed.address
 	s.lastError, s.lastAddress = err, address
-	s.isOverloaded = s.isOverloaded || errors.Is(err, rpc.ErrOverloaded)
+	if errors.Is(err, rpc.ErrOverloaded) {
+		s.overloadedAddress = address
+	}
 	if !slices.Contains(s.visited, address) {
 		s.visited = append(s.visited, address)
 	}
@@ -249,6 +256,12 @@ func (s *LeaderSearch) handleSilence(ctx context.Context) error {
 	now := s.caller.clock.Now()
 	if s.waitForHandshake(now) {
 		return nil
+	}
+	if backlog := s.caller.pool.GetAnnouncedBacklog(s.primary.address); backlog > 0 {
+		if s.deadline = max(s.deadline, min(now+backlog, s.timedAt+s.timing.Timeout)); now < s.deadline {
+			s.quietUntil, s.aliveAt = now+backlog, now+backlog
+			return nil
+		}
 	}
 	table := &s.caller.latencies
 	latency := table.getLatency(s.primary.address, now)
@@ -343,7 +356,7 @@ func (s *LeaderSearch) getUnvisitedAddress() string {
 // route may be stale, or if a server is overloaded, since that needs a longer backoff.
 func (s *LeaderSearch) waitForNextRound(ctx context.Context) error {
 	now := s.caller.clock.Now()
-	if !s.hasFollower || s.isOverloaded || now >= min(s.startedAt+searchTimeout, s.deadline) {
+	if !s.hasFollower || s.overloadedAddress != "" || now >= min(s.startedAt+searchTimeout, s.deadline) {
 		return s.getError()
 	}
 	var failureDuration time.Duration
@@ -367,8 +380,8 @@ func (s *LeaderSearch) cancel(pending *attempt) {
 // getError hides rpc.ErrNotSent if it is true only of the last attempt.
 func (s *LeaderSearch) getError() error {
 	cause := s.lastError
-	if s.isOverloaded {
-		return fmt.Errorf("partition %d: %w: %w", s.entry.PartitionId, ErrNoLeader, rpc.ErrOverloaded)
+	if s.overloadedAddress != "" {
+		return fmt.Errorf("partition %d: %w: %s: %w", s.entry.PartitionId, ErrNoLeader, s.overloadedAddress, rpc.ErrOverloaded)
 	}
 	if s.outcome.MayHaveExecuted && errors.Is(cause, rpc.ErrNotSent) {
 		cause = errors.New(cause.Error())

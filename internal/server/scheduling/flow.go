@@ -1,6 +1,7 @@
 package scheduling
 
 import (
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -13,12 +14,24 @@ type FileSystem struct {
 
 	// Scheduler.mutex guards these. light has the requests that are within the share of their client.
 	turn
-	light       fifo[*Ticket]
+	light       ageQueue
+	lightTurn   lightFlow
 	bulkClients roundRobin[*Client]
 }
 
+// lightFlow is a file system's turn at the throttle, which it has while it queues a request within a client's share.
+type lightFlow struct {
+	turn
+	fileSystem *FileSystem
+}
+
+func (l *lightFlow) hasRequests() bool { return !l.fileSystem.light.isEmpty() }
+
 // Client is the state of one connection in one file system.
 type Client struct {
+	// AnnounceBacklog, if set before the first request, is told that the client's requests may get no reply for duration. It must not block.
+	AnnounceBacklog func(duration time.Duration)
+
 	fileSystem *FileSystem
 	usedShare  atomic.Int64
 	// unstartedCount is the number of its requests that have queued and not yet started.
@@ -28,9 +41,14 @@ type Client struct {
 
 	// Scheduler.mutex guards these.
 	turn
-	queue        fifo[*Ticket]
+	queue ageQueue
+	// light has its requests in the light queue of the file system.
+	light        []*Ticket
 	isRefillable bool
 	large        largeFlow
+	// waitingSince is the time from which it has had a queued request, and none has left the queue.
+	waitingSince   time.Duration
+	hasNoticeTimer bool
 }
 
 // NewClient returns the state of a new client of f.
@@ -44,14 +62,27 @@ func (f *FileSystem) hasRequests() bool {
 	return exists
 }
 
-func (f *FileSystem) pushLight(t *Ticket) {
+func (s *Scheduler) pushLightLocked(t *Ticket) {
+	f := t.client.fileSystem
 	f.unstartedCount.Add(1)
 	f.light.push(t)
+	t.client.light = append(t.client.light, t)
+	f.lightTurn.fileSystem = f
+	s.lightFlows.add(&f.lightTurn)
 }
 
 func (f *FileSystem) popLight() *Ticket {
-	f.unstartedCount.Add(-1)
-	return f.light.pop()
+	t := f.light.pop()
+	t.forgetLight()
+	return t
+}
+
+// forgetLight follows the removal of t from the light queue of its file system.
+func (t *Ticket) forgetLight() {
+	client := t.client
+	client.fileSystem.unstartedCount.Add(-1)
+	index := slices.Index(client.light, t)
+	client.light = slices.Delete(client.light, index, index+1)
 }
 
 // popNext requires hasRequests.

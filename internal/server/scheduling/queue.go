@@ -1,5 +1,10 @@
 package scheduling
 
+import (
+	"container/heap"
+	"slices"
+)
+
 // quantum is the cost that a flow may start in one turn. A larger request is a debt for later turns.
 const quantum = 16
 
@@ -15,6 +20,51 @@ func (q *fifo[Value]) pop() Value {
 	clear(q.values[:1])
 	q.values = q.values[1:]
 	return value
+}
+
+// ageQueue is a heap of requests, ordered by the first attempt of their call and then by arrival. The zero value is empty.
+type ageQueue []*Ticket
+
+func (q *ageQueue) isEmpty() bool  { return len(*q) == 0 }
+func (q *ageQueue) push(t *Ticket) { heap.Push(q, t) }
+func (q *ageQueue) peek() *Ticket  { return (*q)[0] }
+func (q *ageQueue) pop() *Ticket   { return heap.Pop(q).(*Ticket) }
+
+func (q *ageQueue) remove(t *Ticket) { heap.Remove(q, t.index) }
+
+// removeFunc removes the requests for which isRemoved returns true.
+func (q *ageQueue) removeFunc(isRemoved func(*Ticket) bool) {
+	length := len(*q)
+	if *q = slices.DeleteFunc(*q, isRemoved); len(*q) < length {
+		for index, t := range *q {
+			t.index = index
+		}
+		heap.Init(q)
+	}
+}
+
+func (q *ageQueue) Len() int           { return len(*q) }
+func (q *ageQueue) Less(i, j int) bool { return (*q)[i].isOlderThan((*q)[j]) }
+
+func (q *ageQueue) Swap(i, j int) {
+	(*q)[i], (*q)[j] = (*q)[j], (*q)[i]
+	(*q)[i].index, (*q)[j].index = i, j
+}
+
+func (q *ageQueue) Push(added any) {
+	t := added.(*Ticket)
+	t.index, *q = len(*q), append(*q, t)
+}
+
+func (q *ageQueue) Pop() any {
+	last := len(*q) - 1
+	t := (*q)[last]
+	(*q)[last], *q = nil, (*q)[:last]
+	return t
+}
+
+func (t *Ticket) isOlderThan(other *Ticket) bool {
+	return t.startedAt < other.startedAt || t.startedAt == other.startedAt && t.sequence < other.sequence
 }
 
 // turn is the state of a flow in a roundRobin.

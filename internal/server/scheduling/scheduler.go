@@ -4,13 +4,19 @@
 // cost in progress: that of its client and, while the server is busy and has several active file systems, that of its
 // file system. All other requests share one window, for which they queue fairly: file systems take turns by cost, and
 // so do the clients of each. The window is as large as the server can run without delaying other requests (window.go),
-// so a bulk job gets the spare capacity. A request that has queued for MaxQueueDelay is refused.
+// so a bulk job gets the spare capacity.
 //
-// See journal/fair-queueing.md.
+// Every queue is ordered by the age of the call, so a retry keeps its position. While the server cannot keep up with its sockets,
+// all requests queue (throttle.go). One is refused only if the queue is full, or if its caller is about to stop waiting.
+//
+// See journal/fair-queueing.md and journal/overload-order.md.
 package scheduling
 
 import (
+	"cmp"
+	"math"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,16 +24,18 @@ const (
 	// ClientShare and fileSystemShare bound the cost in progress outside the window.
 	ClientShare     = 16
 	fileSystemShare = 512
-	// MaxQueueDelay is the longest wait in the queue.
-	MaxQueueDelay = 500 * time.Millisecond
-	// expiryInterval is the resolution of MaxQueueDelay.
-	expiryInterval = 50 * time.Millisecond
+	// defaultTimeout is that of a request that states none. Clients of earlier releases wait so long for an attempt.
+	defaultTimeout = 10 * time.Second
+	// A request expires replyMargin before its timeout, or after half of a short one, so that its caller receives the refusal.
+	replyMargin = 1500 * time.Millisecond
+	// expiryInterval separates the searches for expired requests.
+	expiryInterval = 250 * time.Millisecond
 )
 
 // Job is a request that has queued. The scheduler calls one of its methods once, from Dispatch.
 type Job interface {
 	Start()
-	Refuse()
+	Expire()
 }
 
 // Verdict is the result of Submit.
@@ -42,15 +50,30 @@ const (
 	Refused
 )
 
+// Arrival describes the past of a request.
+type Arrival struct {
+	// Age is the time from the first attempt of its call until it was sent. Timeout is how long its caller waits from then, or zero.
+	Age, Timeout time.Duration
+	// ReadDelay is its wait in the socket.
+	ReadDelay time.Duration
+}
+
 // Ticket is the state of one request, from Submit to Finish.
 type Ticket struct {
-	job      Job
-	client   *Client
-	cost     int64
-	queuedAt time.Duration
+	job    Job
+	client *Client
+	cost   int64
+	// These are set if the request queues. startedAt is the time of its call's first attempt.
+	startedAt, sentAt, expiresAt time.Duration
+	sequence                     uint64
+	// index is its position in an ageQueue.
+	index int
 	// A request counts either toward the window, or toward the share of its client and perhaps that of its file system.
 	usesWindow, usesClientShare, usesFileSystemShare bool
 }
+
+// GetSentAt returns the time at which a request that has queued reached its socket.
+func (t *Ticket) GetSentAt() time.Duration { return t.sentAt }
 
 // Config connects a Scheduler to its server. The functions must not block.
 type Config struct {
@@ -68,20 +91,30 @@ type Scheduler struct {
 	// lightClients are those that have recently stayed within their share.
 	lightClients activity[Client]
 	fileSystems  activity[FileSystem]
+	// isThrottled changes under mutex.
+	isThrottled atomic.Bool
 
-	mutex  sync.Mutex
-	window window
+	mutex    sync.Mutex
+	window   window
+	throttle throttle
+	notices  noticeTable
 	// waiting has the file systems with a queued request.
-	waiting     roundRobin[*FileSystem]
-	queuedCount int
+	waiting      roundRobin[*FileSystem]
+	queuedCount  int
+	lastSequence uint64
+	// lightFlows has the file systems with a queued request within its client's share. isOldestNext makes their turns alternate
+	// with those of the oldest such request.
+	lightFlows   roundRobin[*lightFlow]
+	isOldestNext bool
 	// largeFlows has the clients with a queued large request, of every file system.
 	largeFlows roundRobin[*largeFlow]
 	// refillable has the clients with a queued request whose share has gained room.
 	refillable []*Client
-	// due has the tickets that Dispatch will start, or refuse if they use nothing.
+	// due has the tickets that Dispatch will start, or expire if they use nothing.
 	due                      fifo[*Ticket]
 	isDispatching, isTicking bool
-	lastTickAt, nextExpiryAt time.Duration
+	// No queued request expires before earliestExpiry.
+	lastTickAt, lastExpiryAt, earliestExpiry time.Duration
 }
 
 // New returns an idle Scheduler.
@@ -89,18 +122,19 @@ func New(config Config) *Scheduler {
 	return &Scheduler{config: config, window: window{size: minWindow}}
 }
 
-// Submit decides about a request of client. One goroutine at a time submits for a client, whose requests start in order, except
+// Submit decides about a request of client. One goroutine at a time submits for a client, whose requests start by age, except
 // that the minimum rate can let one pass those that wait for the share of the file system.
 // now is a monotonic time above zero.
-func (s *Scheduler) Submit(t *Ticket, job Job, client *Client, cost int, now time.Duration) Verdict {
-	*t = Ticket{job: job, client: client, cost: int64(cost), queuedAt: now}
+func (s *Scheduler) Submit(t *Ticket, job Job, client *Client, cost int, arrival Arrival, now time.Duration) Verdict {
+	*t = Ticket{job: job, client: client, cost: int64(cost)}
+	isThrottled := arrival.ReadDelay > maxReadDelay || s.isThrottled.Load()
 	fileSystem := client.fileSystem
 	s.fileSystems.observe(fileSystem, now)
 	if client.unstartedCount.Load() == 0 && t.takeClientShare() {
 		if !client.isBulk(now) {
 			s.lightClients.observe(client, now)
 		}
-		if !s.limitsFileSystems(now) || fileSystem.unstartedCount.Load() == 0 && t.takeFileSystemShare() {
+		if !isThrottled && (!s.limitsFileSystems(now) || fileSystem.unstartedCount.Load() == 0 && t.takeFileSystemShare()) {
 			return Started
 		}
 	} else {
@@ -116,8 +150,12 @@ func (s *Scheduler) Submit(t *Ticket, job Job, client *Client, cost int, now tim
 		}
 		s.config.RequestTick()
 	}
+	if arrival.ReadDelay > maxReadDelay && !s.isThrottled.Swap(true) {
+		s.throttle = throttle{}
+	}
+	s.throttle.recordArrival(arrival.ReadDelay)
 	switch {
-	case s.queuedCount == 0 && client.unstartedCount.Load() == 0 && s.window.hasRoom():
+	case !s.isThrottled.Load() && s.queuedCount == 0 && client.unstartedCount.Load() == 0 && s.window.hasRoom():
 		s.takeWindowLocked(t, now)
 		return Started
 	case s.queuedCount >= s.config.MaxQueuedCount && client.unstartedCount.Load() >= ClientShare:
@@ -131,10 +169,15 @@ func (s *Scheduler) Submit(t *Ticket, job Job, client *Client, cost int, now tim
 		client.large.queuedCount++
 		s.largeFlows.add(&client.large)
 	}
+	sentAt, timeout := now-arrival.ReadDelay, cmp.Or(arrival.Timeout, defaultTimeout)
+	s.lastSequence++
+	t.startedAt, t.expiresAt, t.sequence = sentAt-arrival.Age, sentAt+timeout-min(replyMargin, timeout/2), s.lastSequence
+	t.sentAt, s.earliestExpiry = sentAt, min(s.earliestExpiry, t.expiresAt)
+	s.notices.recordQueued(t)
 	s.queuedCount++
 	client.unstartedCount.Add(1)
 	if t.usesClientShare {
-		fileSystem.pushLight(t)
+		s.pushLightLocked(t)
 	} else {
 		client.queue.push(t)
 		fileSystem.bulkClients.add(client)
@@ -166,6 +209,13 @@ func (s *Scheduler) Finish(t *Ticket) {
 	}
 }
 
+// GetQueuedCount returns the number of requests in the queues.
+func (s *Scheduler) GetQueuedCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queuedCount
+}
+
 func (s *Scheduler) limitsFileSystems(now time.Duration) bool {
 	return s.fileSystems.hasSeveral(now) && s.config.IsBusy()
 }
@@ -190,14 +240,23 @@ func (s *Scheduler) Tick(now, lag time.Duration) {
 	s.lastTickAt = now
 	s.window.adapt(lag, s.hasLightClients(now), s.queuedCount > 0)
 	s.selectOverdueLocked(now)
-	if now >= s.nextExpiryAt {
-		s.nextExpiryAt = now + expiryInterval
-		s.expireLocked(now - MaxQueueDelay)
+	if now >= max(s.earliestExpiry, s.lastExpiryAt+expiryInterval) {
+		s.expireLocked(now)
 	}
-	if s.isTicking = s.queuedCount > 0 || s.window.used > 0; s.isTicking {
+	if s.isThrottled.Load() {
+		s.isThrottled.Store(s.throttle.refill(lag))
+	}
+	if s.isTicking = s.queuedCount > 0 || s.window.used > 0 || s.isThrottled.Load(); s.isTicking {
 		s.config.RequestTick()
 	}
+	if s.queuedCount == 0 {
+		s.notices.clear()
+	}
+	notices := s.notices.takeDueNotices(now)
 	s.mutex.Unlock()
+	for _, due := range notices {
+		due.client.AnnounceBacklog(due.duration)
+	}
 	s.Dispatch(now)
 }
 
@@ -216,19 +275,27 @@ func (s *Scheduler) selectOverdueLocked(now time.Duration) {
 	}
 }
 
-func (s *Scheduler) expireLocked(deadline time.Duration) {
-	expire := func(t *Ticket) {
+func (s *Scheduler) expireLocked(now time.Duration) {
+	s.lastExpiryAt, s.earliestExpiry = now, math.MaxInt64
+	expire := func(t *Ticket) bool {
+		if now < t.expiresAt {
+			s.earliestExpiry = min(s.earliestExpiry, t.expiresAt)
+			return false
+		}
+		if t.usesClientShare {
+			t.forgetLight()
+		} else if t.isLarge() {
+			t.client.large.queuedCount--
+		}
 		t.releaseShares()
 		s.pushDueLocked(t)
+		return true
 	}
 	for fileSystem := range s.waiting.all {
-		for !fileSystem.light.isEmpty() && fileSystem.light.peek().queuedAt <= deadline {
-			expire(fileSystem.popLight())
-		}
+		fileSystem.light.removeFunc(expire)
 		for client := range fileSystem.bulkClients.all {
-			for !client.queue.isEmpty() && client.queue.peek().queuedAt <= deadline {
-				expire(client.pop())
-			}
+			client.queue.removeFunc(expire)
+			s.refillable = client.markRefillable(s.refillable)
 		}
 	}
 }
@@ -249,11 +316,12 @@ func (s *Scheduler) Dispatch(now time.Duration) {
 	for s.isDispatching = true; !s.due.isEmpty(); {
 		t := s.due.pop()
 		client := t.client
+		s.notices.recordDequeued(t, now)
 		s.mutex.Unlock()
 		if t.usesWindow || t.usesClientShare {
 			t.job.Start()
 		} else {
-			t.job.Refuse()
+			t.job.Expire()
 		}
 		client.unstartedCount.Add(-1)
 		s.mutex.Lock()
@@ -266,19 +334,25 @@ func (s *Scheduler) selectLocked(now time.Duration) {
 	for _, client := range s.refillable {
 		client.isRefillable = false
 		for !client.queue.isEmpty() && client.queue.peek().takeClientShare() {
-			client.fileSystem.pushLight(client.pop())
+			s.pushLightLocked(client.pop())
 		}
 	}
 	clear(s.refillable)
 	s.refillable = s.refillable[:0]
 
-	isLimited := s.limitsFileSystems(now)
-	for fileSystem := range s.waiting.all {
-		for !fileSystem.light.isEmpty() && (!isLimited || fileSystem.light.peek().takeFileSystemShare()) {
-			s.pushDueLocked(fileSystem.popLight())
+	isThrottled := s.isThrottled.Load()
+	if isThrottled {
+		s.selectThrottledLocked()
+	} else {
+		isLimited := s.limitsFileSystems(now)
+		for flow := range s.lightFlows.all {
+			for flow.hasRequests() && (!isLimited || flow.fileSystem.light.peek().takeFileSystemShare()) {
+				s.pushDueLocked(flow.fileSystem.popLight())
+			}
 		}
+		s.lightFlows.getNext() // This drops the empty flows at the front.
 	}
-	for s.window.hasRoom() {
+	for s.window.hasRoom() && (!isThrottled || s.throttle.remaining > 0) {
 		fileSystem, exists := s.waiting.getNext()
 		if !exists {
 			return
@@ -289,9 +363,38 @@ func (s *Scheduler) selectLocked(now time.Duration) {
 	}
 }
 
+// selectThrottledLocked gives half of the throttle's allowance to the file systems in turn, so that a quiet one does not wait for
+// the backlog of another, and half to the oldest requests, so that the longest backlog does not time out behind shorter ones.
+// A request takes the others within its client's share along, since their replies can then share a write.
+func (s *Scheduler) selectThrottledLocked() {
+	for s.throttle.remaining > 0 {
+		flow, exists := s.lightFlows.getNext()
+		if !exists {
+			return
+		}
+		if s.isOldestNext = !s.isOldestNext; s.isOldestNext {
+			for other := range s.lightFlows.all {
+				if other.hasRequests() && other.fileSystem.light.peek().isOlderThan(flow.fileSystem.light.peek()) {
+					flow = other
+				}
+			}
+		}
+		fileSystem := flow.fileSystem
+		for client := fileSystem.light.peek().client; len(client.light) > 0; s.throttle.remaining-- {
+			t := client.light[0]
+			fileSystem.light.remove(t)
+			t.forgetLight()
+			if s.pushDueLocked(t); !s.isOldestNext {
+				flow.charge(t.cost)
+			}
+		}
+	}
+}
+
 // startInWindowLocked takes a request that has left its queue.
 func (s *Scheduler) startInWindowLocked(t *Ticket, now time.Duration) {
 	s.takeWindowLocked(t, now)
+	s.throttle.remaining--
 	s.refillable = t.client.markRefillable(s.refillable)
 	s.pushDueLocked(t)
 }

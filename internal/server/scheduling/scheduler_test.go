@@ -1,6 +1,7 @@
 package scheduling
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -20,6 +21,8 @@ type fixture struct {
 	running                     []*request
 	startedCost                 map[*Client]int
 	refusedCount, hookCallCount int
+	// arrival describes the next requests.
+	arrival Arrival
 }
 
 type request struct {
@@ -34,7 +37,7 @@ func (r *request) Start() {
 	r.fixture.startedCost[r.client] += r.cost
 }
 
-func (r *request) Refuse() {
+func (r *request) Expire() {
 	r.fixture.refusedCount++
 	r.fixture.Finish(&r.ticket)
 }
@@ -51,11 +54,11 @@ func newFixture() *fixture {
 func (f *fixture) submit(client *Client, cost, count int) (last Verdict) {
 	for range count {
 		r := &request{fixture: f, client: client, cost: cost}
-		switch last = f.Submit(&r.ticket, r, client, cost, f.now); last {
+		switch last = f.Submit(&r.ticket, r, client, cost, f.arrival, f.now); last {
 		case Started:
 			r.Start()
 		case Refused:
-			r.Refuse()
+			r.Expire()
 		case Queued:
 		}
 	}
@@ -89,7 +92,7 @@ func TestRequestsWithinTheSharesNeedNoQueueAndNoAllocation(t *testing.T) {
 	client, ticket := new(FileSystem).NewClient(), new(Ticket)
 	require.Equal(t, Started, f.submit(client, 1, ClientShare-1))
 	require.Zero(t, testing.AllocsPerRun(100, func() {
-		if f.Submit(ticket, nil, client, 1, f.now) != Started {
+		if f.Submit(ticket, nil, client, 1, Arrival{}, f.now) != Started {
 			t.Fail()
 		}
 		f.Finish(ticket)
@@ -231,21 +234,149 @@ func TestManyClientsOfOneFileSystemLeaveRoomForAnother(t *testing.T) {
 }
 
 func TestQueueIsBoundedInLengthAndDelay(t *testing.T) {
+	const maxDelay = 500 * time.Millisecond
 	f := newFixture()
+	f.arrival.Timeout = 2 * maxDelay
 	var fileSystem FileSystem
 	f.submit(fileSystem.NewClient(), 1, 1)
 	require.Equal(t, Refused, f.submit(fileSystem.NewClient(), 1, 5000))
 	require.Equal(t, Queued, f.submit(fileSystem.NewClient(), 1, 2*ClientShare), "another client still has room")
 	refusedCount := f.refusedCount
-	for range MaxQueueDelay/TickInterval - 1 {
+	for range maxDelay/TickInterval - 1 {
 		f.tick(2*maxLag, 1, false)
 	}
 	require.Equal(t, refusedCount, f.refusedCount)
-	for range expiryInterval/TickInterval + minWindow + 3*ClientShare { // The running requests finish at one per tick.
+	for range 50 + minWindow + 3*ClientShare { // The running requests finish at one per tick.
 		f.tick(2*maxLag, 1, false)
 	}
 	require.Zero(t, f.getRunningCost())
 	require.False(t, f.isTickDue)
+}
+
+// submitLate sends a request of a new client of fileSystem that has waited in its socket, and returns that client.
+func (f *fixture) submitLate(fileSystem *FileSystem, age time.Duration) *Client {
+	client := fileSystem.NewClient()
+	f.arrival = Arrival{Age: age, ReadDelay: 2 * maxReadDelay}
+	f.submit(client, 1, 1)
+	return client
+}
+
+func TestBacklogStartsByTheAgeOfItsCalls(t *testing.T) {
+	f := newFixture()
+	var fileSystem FileSystem
+	expected := make([]*Client, 2000)
+	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(len(expected)) {
+		expected[index] = f.submitLate(&fileSystem, time.Duration(len(expected)-index)*time.Millisecond)
+	}
+	require.Empty(t, f.running)
+	for f.isTickDue {
+		f.tick(2*maxBatchLag, 0, false)
+	}
+	require.Len(t, f.running, len(expected))
+	for index, r := range f.running {
+		require.Same(t, expected[index], r.client, "request %d", index)
+	}
+	f.arrival = Arrival{}
+	require.Equal(t, Started, f.submit(fileSystem.NewClient(), 1, 1), "the throttle has ended")
+}
+
+func TestRetryPassesTheYoungerRequestsOfItsClient(t *testing.T) {
+	f := newFixture()
+	var fileSystem FileSystem
+	client := fileSystem.NewClient()
+	f.submit(fileSystem.NewClient(), 1, 1)
+	f.submit(client, 1, 1000)
+	runningCount := len(f.running)
+	f.arrival.Age = time.Second
+	require.Equal(t, Queued, f.submit(client, 2, 1))
+	f.tick(2*maxLag, 3, false)
+	require.Equal(t, 2, f.running[runningCount-3].cost)
+}
+
+func TestLateSocketsAreReadFasterThanRequestsStart(t *testing.T) {
+	f := newFixture()
+	var fileSystem FileSystem
+	for range 10 * arrivalsPerStart {
+		for range minBatchSize {
+			f.submitLate(&fileSystem, 0)
+		}
+		f.tick(0, 0, false)
+	}
+	require.Len(t, f.running, 10*minBatchSize)
+}
+
+func TestRequestsOfOneClientStartTogether(t *testing.T) {
+	f := newFixture()
+	var fileSystem FileSystem
+	first := f.submitLate(&fileSystem, time.Second)
+	for range arrivalsPerStart * minBatchSize {
+		f.submitLate(&fileSystem, 0)
+	}
+	f.submit(first, 1, 1)
+	f.tick(0, 0, false)
+	require.Equal(t, 2, f.startedCost[first])
+}
+
+func TestBacklogStarvesNeitherAQuietFileSystemNorTheOldestCalls(t *testing.T) {
+	const oldCount = 400
+	f := newFixture()
+	var crowded, quiet FileSystem
+	var others [8]FileSystem
+	for range oldCount {
+		f.submitLate(&crowded, 5*time.Second)
+		for index := range others {
+			f.submitLate(&others[index], time.Second)
+		}
+	}
+	quietClient := f.submitLate(&quiet, 0)
+	for f.isTickDue {
+		f.tick(2*maxBatchLag, 0, false)
+	}
+	require.Less(t, slices.IndexFunc(f.running, func(r *request) bool { return r.client == quietClient }), 2*quantum*(len(others)+2))
+	require.False(t, slices.ContainsFunc(f.running[2*oldCount:], func(r *request) bool { return r.client.fileSystem == &crowded }))
+}
+
+// starveClient keeps the server busy with older requests until end.
+func (f *fixture) starveClient(fileSystem *FileSystem, end time.Duration, check func()) {
+	for f.now < end {
+		for f.queuedCount < 3*minBatchSize {
+			f.submitLate(fileSystem, time.Minute)
+		}
+		f.now += 9 * TickInterval
+		f.tick(2*maxBatchLag, 2*minBatchSize, false)
+		check()
+	}
+}
+
+// A server that executed requests after their callers' timeouts would, with a long enough backlog, execute no others.
+func TestRequestExpiresJustBeforeItsTimeout(t *testing.T) {
+	for _, timeout := range []time.Duration{0, 4 * time.Second} {
+		f := newFixture()
+		var fileSystem FileSystem
+		client := fileSystem.NewClient()
+		f.arrival = Arrival{Timeout: timeout, ReadDelay: 2 * maxReadDelay}
+		expiresAt := f.now - f.arrival.ReadDelay + cmp.Or(timeout, defaultTimeout) - replyMargin
+		f.submit(client, 1, 2*ClientShare)
+		f.starveClient(&fileSystem, expiresAt+expiryInterval, func() { require.True(t, f.now >= expiresAt || f.refusedCount == 0) })
+		require.Equal(t, 2*ClientShare, f.refusedCount)
+		require.Zero(t, client.usedShare.Load())
+	}
+}
+
+func TestWaitingClientHasABacklogNoticeWithoutAGap(t *testing.T) {
+	f := newFixture()
+	var fileSystem FileSystem
+	client, noticeCount := fileSystem.NewClient(), 0
+	noticeEnd := f.now + noticeInterval + 10*TickInterval
+	client.AnnounceBacklog = func(duration time.Duration) { noticeEnd, noticeCount = f.now+duration, noticeCount+1 }
+	f.arrival = Arrival{ReadDelay: 2 * maxReadDelay}
+	f.submit(client, 1, 1)
+	f.starveClient(&fileSystem, f.now+5*time.Second, func() { require.Less(t, f.now, noticeEnd) })
+	require.Less(t, noticeCount, 6)
+	for f.isTickDue {
+		f.tick(0, 0, false)
+	}
+	require.Empty(t, f.notices.timers)
 }
 
 type concurrentRequest struct {
@@ -265,7 +396,7 @@ func (r *concurrentRequest) Start() {
 	}()
 }
 
-func (r *concurrentRequest) Refuse() { r.t.Error("refused without a tick") }
+func (r *concurrentRequest) Expire() { r.t.Error("refused without a tick") }
 
 // There is no tick, so a lost wake-up would leave a request in the queue.
 func TestConcurrentRequestsStartOnceAndInOrder(t *testing.T) {
@@ -279,7 +410,7 @@ func TestConcurrentRequestsStartOnceAndInOrder(t *testing.T) {
 		ended.Go(func() {
 			for index := range int64(200) {
 				r := &concurrentRequest{scheduler: s, index: index + 1, startedCount: startedCount, ended: &ended, t: t}
-				if ended.Add(1); s.Submit(&r.ticket, r, client, 1<<random.IntN(6), time.Hour) == Started {
+				if ended.Add(1); s.Submit(&r.ticket, r, client, 1<<random.IntN(6), Arrival{}, time.Hour) == Started {
 					r.Start()
 				}
 			}

@@ -17,9 +17,11 @@ type call struct {
 
 // callState is guarded by conn.mutex from submit until the call completes or is withdrawn.
 type callState struct {
-	conn      *clientConn // nil if the pool was closed
-	method    Method
+	conn   *clientConn // nil if the pool was closed
+	method Method
+	// requestID is the sequence of the request, without its timing.
 	requestID uint64
+	timing    Timing
 	// heldFrame is the encoded request while it waits for the dial or for the window.
 	heldFrame  []byte
 	mayExecute bool
@@ -79,9 +81,9 @@ type PendingCall struct {
 	mayExecute bool
 }
 
-// Wait blocks until the reply arrives and decodes it. If timeout is not 0 and expires first, Wait
-// returns ErrTimeout and the call stays pending. Every other return ends the call, with the errors of
-// Pool.Call, and is repeated by later waits.
+// Wait blocks until the reply arrives and decodes it. If timeout is not 0 and expires first, Wait lets the
+// connection read what has arrived, and without the reply returns ErrTimeout. The call then stays pending. Every other return
+// ends the call, with the errors of Pool.Call, and is repeated by later waits.
 func (p *PendingCall) Wait(ctx context.Context, timeout time.Duration) error {
 	c := p.call
 	if c == nil {
@@ -95,7 +97,10 @@ func (p *PendingCall) Wait(ctx context.Context, timeout time.Duration) error {
 		case <-c.done:
 			c.stopTimer(timeout)
 		case <-c.startTimer(timeout):
-			return ErrTimeout
+			if !c.waitForReader(ctx) {
+				return ErrTimeout
+			}
+			<-c.done
 		case <-contextDone:
 			c.stopTimer(timeout)
 			if !c.withdraw() {
@@ -155,6 +160,11 @@ func WaitEither(ctx context.Context, timeout time.Duration, first, second *Pendi
 	case <-second.call.done:
 		ready = second
 	case <-first.call.startTimer(timeout):
+		for _, pending := range [...]*PendingCall{first, second} {
+			if pending.call.waitForReader(ctx) {
+				return pending, nil
+			}
+		}
 		return nil, ErrTimeout
 	case <-ctx.Done():
 		return nil, ctx.Err()

@@ -2,6 +2,8 @@ package rpc
 
 import (
 	"fmt"
+	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +40,11 @@ type clientConn struct {
 	isAwaitingInput  atomic.Bool
 	silentCheckCount atomic.Int32
 	lastSlowResponse atomic.Pointer[time.Time]
+	// backlogDeadline is the end of the server's last AnnounceBacklog.
+	backlogDeadline atomic.Pointer[time.Time]
+	// isReading is set during a batch. batchDone, if set, is closed at its end.
+	isReading atomic.Bool
+	batchDone atomic.Pointer[chan struct{}]
 
 	// hasHeldRequests is what the last reply found. It belongs to the reader.
 	hasHeldRequests bool
@@ -45,13 +52,19 @@ type clientConn struct {
 	mutex         sync.Mutex
 	calls         map[uint64]*call
 	lastRequestID uint64
-	// held has the ids of the requests that wait for the dial or for window, in order. Some may have been withdrawn.
-	held []uint64
+	// held has the requests that wait for the dial or for window, the oldest call first. Some may have been withdrawn.
+	held []heldRequest
 	// heldCount and unsentSize are the number and the size of the others.
 	heldCount  int
 	unsentSize int64
 	window     callWindow
 	err        error
+}
+
+type heldRequest struct {
+	requestID uint64
+	// startedAt is the time of the call's first attempt.
+	startedAt time.Time
 }
 
 func (c *clientConn) getError() error {
@@ -64,6 +77,27 @@ func (c *clientConn) hasCalls() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return len(c.calls) > 0
+}
+
+// describe is Pool.DescribeConnection.
+func (c *clientConn) describe() string {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case c.err != nil:
+		return c.err.Error()
+	case c.connection.Load() == nil:
+		return "still connecting"
+	}
+	silence := time.Duration(c.silentCheckCount.Load()) * c.pool.transport.failureTimeout / checksPerFailureTimeout
+	text := fmt.Sprintf("connected, silent for %s, %d requests unanswered and %d held back", silence, len(c.calls)-c.heldCount, c.heldCount)
+	if c.getAnnouncedBacklog() > 0 {
+		text += ", the server has announced a backlog"
+	}
+	if c.hasUnreadInput() {
+		text += ", this client is behind with reading"
+	}
+	return text
 }
 
 func (c *clientConn) flush() {
@@ -82,7 +116,7 @@ func (c *clientConn) submit(pending *call, request Message) error {
 	if len(c.calls) >= maxPendingCallCount {
 		return fmt.Errorf("%w: %d calls to %s are pending", ErrOverloaded, len(c.calls), c.address)
 	}
-	c.lastRequestID++
+	c.lastRequestID = (c.lastRequestID + 1) & sequenceMask
 	pending.requestID = c.lastRequestID
 	var err error
 	if established := c.connection.Load(); established != nil && c.heldCount == 0 && c.window.admitsNew(len(c.calls)) {
@@ -97,7 +131,8 @@ func (c *clientConn) submit(pending *call, request Message) error {
 }
 
 func (c *clientConn) queueRequestLocked(established *connection, pending *call, request Message) error {
-	err := established.queueFrame(frameHeader{kind: frameRequest, code: uint8(pending.method), requestID: pending.requestID}, request)
+	requestID := encodeRequestID(pending.requestID, pending.timing)
+	err := established.queueFrame(frameHeader{kind: frameRequest, code: uint8(pending.method), requestID: requestID}, request)
 	if err == nil {
 		pending.mayExecute = true
 		c.isAwaitingInput.Store(true)
@@ -119,7 +154,9 @@ func (c *clientConn) holdRequestLocked(pending *call, request Message) error {
 		return err
 	}
 	pending.heldFrame = encoded
-	c.held, c.heldCount = append(c.held, pending.requestID), c.heldCount+1
+	added := heldRequest{pending.requestID, time.Now().Add(-pending.timing.Age)}
+	index := sort.Search(len(c.held), func(index int) bool { return c.held[index].startedAt.After(added.startedAt) })
+	c.held, c.heldCount = slices.Insert(c.held, index, added), c.heldCount+1
 	c.unsentSize += int64(len(encoded))
 	return nil
 }
@@ -191,10 +228,11 @@ func (c *clientConn) sendHeldRequestsOn(established *connection, maxSize int64) 
 	hasQueued := false
 	c.mutex.Lock()
 	for c.heldCount > 0 && c.unsentSize <= maxSize && c.window.admits(len(c.calls)-c.heldCount) {
-		pending := c.calls[c.held[0]]
+		pending, startedAt := c.calls[c.held[0].requestID], c.held[0].startedAt
 		if c.held = c.held[1:]; pending == nil {
 			continue
 		}
+		pending.timing = pending.timing.Advance(time.Since(startedAt) - pending.timing.Age)
 		request := Bytes(pending.heldFrame[frameHeaderSize:])
 		c.releaseHeldFrameLocked(pending)
 		if err := c.queueRequestLocked(established, pending, request); err != nil {
@@ -239,6 +277,7 @@ func (c *clientConn) failCalls(cause error, wasRefused bool) {
 }
 
 func (c *clientConn) beginBatch() error {
+	c.isReading.Store(true)
 	c.isAwaitingInput.Store(false)
 	if c.silentCheckCount.Swap(0) >= checksBeforePing && c.pool.transport.local.Load().Role == RoleClient {
 		c.lastSlowResponse.Store(new(time.Now()))
@@ -256,12 +295,14 @@ func (c *clientConn) handleFrame(received frame) error {
 		}
 		return nil
 	case framePong:
+		c.handlePong(received)
 		return nil
 	}
 	return newUnexpectedFrameError(received.kind)
 }
 
 func (c *clientConn) endBatch() {
+	c.signalBatchDone()
 	if c.hasHeldRequests {
 		c.sendHeldRequests()
 	}
@@ -270,7 +311,7 @@ func (c *clientConn) endBatch() {
 func (c *clientConn) handleReply(reply frame) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	pending := c.calls[reply.requestID]
+	pending := c.calls[reply.requestID&sequenceMask]
 	if pending == nil { // It was cancelled.
 		return nil
 	}
@@ -287,7 +328,7 @@ func (c *clientConn) handleReply(reply frame) error {
 	default:
 		return fmt.Errorf("%w: unknown reply status %d", errProtocol, outcome)
 	}
-	delete(c.calls, reply.requestID)
+	delete(c.calls, pending.requestID)
 	c.window.recordReply(status(reply.code) == statusOverloaded, len(c.calls)-c.heldCount)
 	c.hasHeldRequests = c.heldCount > 0
 	pending.complete(err)
@@ -305,6 +346,9 @@ func (c *clientConn) checkLiveness() bool {
 	c.window.widen()
 	c.mutex.Unlock()
 	c.sendHeldRequests()
+	if c.getAnnouncedBacklog() > 0 || c.silentCheckCount.Load() > 0 && c.hasUnreadInput() {
+		return true
+	}
 	factor := int32(1)
 	if last := c.lastSlowResponse.Load(); last != nil && time.Since(*last) < slowPeerMemory {
 		factor = slowPeerFactor

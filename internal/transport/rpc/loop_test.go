@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -54,42 +53,6 @@ func TestPacingFollowsTheLoad(t *testing.T) {
 	stop()
 	waitUntil(t, func() bool { return !isPaced() })
 	require.NoError(t, f.callEcho())
-}
-
-func TestOverloadRefusesOnlyBeyondTheFairShareOrAfterALongDelay(t *testing.T) {
-	f := newLongTimeoutTCPFixture(t, nil)
-	f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, requestID uint64, _ []byte) {
-		time.Sleep(time.Millisecond)
-		conn.Reply(requestID, nil)
-	})
-	var refusedCount, servedCount atomic.Int64
-	runClients(t, f, 8*runtime.GOMAXPROCS(0), func(pool *Pool) {
-		calls, start := make([]*PendingCall, 4*FairShare), time.Now()
-		for index := range calls {
-			calls[index] = pool.Queue(f.address, methodTest, Bytes(nil), nil)
-		}
-		for index, call := range calls {
-			if err := call.Wait(t.Context(), 0); errors.Is(err, ErrOverloaded) {
-				assert.ErrorIs(t, err, ErrNotSent)
-				assert.True(t, index >= FairShare || time.Since(start) > maxRequestDelay, "request %d was refused early", index)
-				refusedCount.Add(1)
-			} else if err == nil {
-				servedCount.Add(1)
-			}
-		}
-	})
-	// lightCount counts the calls that were served after the server had begun to refuse the others.
-	lightCount := 0
-	waitUntil(t, func() bool {
-		start, isOverloaded := time.Now(), refusedCount.Load() > 100
-		if err := f.callEcho(); !errors.Is(err, ErrOverloaded) || time.Since(start) < maxRequestDelay {
-			require.NoError(t, err, "a client with one request at a time")
-			if isOverloaded {
-				lightCount++
-			}
-		}
-		return servedCount.Load() > 1000 && lightCount >= 10
-	})
 }
 
 func countDescriptors(t *testing.T) int {

@@ -86,13 +86,29 @@ func (p *Pool) Call(ctx context.Context, address string, method Method, request 
 // Start begins a call and never blocks. It encodes request before it returns. response is written only
 // inside Wait, so hedged calls may share it. The caller must end the call with Wait or Cancel.
 func (p *Pool) Start(address string, method Method, request Message, response Decodable) *PendingCall {
-	return &PendingCall{call: p.startCall(address, method, request, response, true)}
+	return &PendingCall{call: p.startCall(address, method, request, response, Timing{}, true)}
 }
 
 // Queue is Start without the write, so that many requests share one. The write happens at Flush, or
 // when the caller waits for the call.
 func (p *Pool) Queue(address string, method Method, request Message, response Decodable) *PendingCall {
-	return &PendingCall{call: p.startCall(address, method, request, response, false)}
+	return &PendingCall{call: p.startCall(address, method, request, response, Timing{}, false)}
+}
+
+// StartWithTiming is Start, or with isQueued Queue, for a request that states its timing.
+func (p *Pool) StartWithTiming(address string, method Method, request Message, response Decodable, timing Timing, isQueued bool) *PendingCall {
+	return &PendingCall{call: p.startCall(address, method, request, response, timing, !isQueued)}
+}
+
+// DescribeConnection returns the state of the connection to address, for an error message.
+func (p *Pool) DescribeConnection(address string) string {
+	p.mutex.Lock()
+	conn := p.connections[address]
+	p.mutex.Unlock()
+	if conn == nil {
+		return "not connected"
+	}
+	return conn.describe()
 }
 
 // Flush writes the requests that are queued for address.
@@ -184,7 +200,7 @@ func (p *Pool) IsQueued(address string) bool {
 // IsInHandshake reports whether a TLS handshake explains the silence of the peer.
 func (s ConnectionState) IsInHandshake() bool { return s == StateHandshaking || s == StateQueued }
 
-func (p *Pool) startCall(address string, method Method, request Message, response Decodable, shouldFlush bool) *call {
+func (p *Pool) startCall(address string, method Method, request Message, response Decodable, timing Timing, shouldFlush bool) *call {
 	var c *call
 	p.mutex.Lock()
 	conn := p.getConnectionLocked(address)
@@ -195,7 +211,7 @@ func (p *Pool) startCall(address string, method Method, request Message, respons
 	if c == nil {
 		c = &call{pool: p, done: make(chan struct{}, 1)}
 	}
-	c.callState = callState{conn: conn, method: method, response: response, needsFlush: !shouldFlush}
+	c.callState = callState{conn: conn, method: method, timing: timing, response: response, needsFlush: !shouldFlush}
 	err := ErrClosed
 	if conn != nil {
 		err = conn.submit(c, request)

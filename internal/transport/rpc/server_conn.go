@@ -12,11 +12,8 @@ const (
 	corkedFlushSize = 64 << 10
 	// backpressureSize is the unsent output at which a connection's requests are no longer read.
 	backpressureSize = 1 << 20
-	// FairShare is the number of requests, in one read or unanswered, of a client that an overloaded
-	// server refuses last.
+	// FairShare is the number of unanswered requests of a client that an overloaded server refuses last.
 	FairShare = 16
-	// A request is refused if it has waited for maxRequestDelay to be read, or for maxExcessDelay if it exceeds FairShare.
-	maxRequestDelay, maxExcessDelay = 500 * time.Millisecond, 50 * time.Millisecond
 	// maxErrorMessageSize truncates the text of a handler's error.
 	maxErrorMessageSize = 16 << 10
 )
@@ -196,19 +193,13 @@ func (c *ServerConn) dispatchRequest(request frame) {
 		c.queueReply(request.requestID, statusNoHandler, nil)
 	case !handler.allowed.allowsPeer(c.Peer()):
 		c.queueReply(request.requestID, statusPermissionDenied, nil)
-	case c.isShed():
-		c.queueReply(request.requestID, statusOverloaded, nil)
 	default:
 		handler.handle(c, request.requestID, request.payload)
 	}
 }
 
-// isShed reports whether the current request of a client has waited too long to be read.
-func (c *ServerConn) isShed() bool {
-	delay := c.connection.socket.getDelay()
-	return delay > maxExcessDelay && !c.Peer().Role.IsDaemon() &&
-		(c.batchRequestCount > FairShare || delay > maxRequestDelay && c.Peer().Role == RoleClient)
-}
+// GetReadDelay returns to a handler how long its request has waited to be read.
+func (c *ServerConn) GetReadDelay() time.Duration { return c.connection.socket.getDelay() }
 
 func (c *ServerConn) endBatch() {
 	if c.batchRequestCount == 0 && c.connection.decoder.partial != nil {

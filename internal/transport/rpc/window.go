@@ -11,7 +11,7 @@ const (
 )
 
 // callWindow is the retry budget of a connection. After the server has refused a request for overload, it bounds the
-// unanswered requests, so that at most one in repliesPerRefusal is refused again. The others wait at the client, in order,
+// unanswered requests, so that at most one in repliesPerRefusal is refused again. The others wait at the client, by age,
 // where they cost the server nothing. The zero value admits everything. See journal/overload-shedding.md.
 type callWindow struct {
 	// credit is the size of the window, times repliesPerRefusal.
@@ -46,9 +46,10 @@ func (w *callWindow) recordReply(isRefusal bool, sentCount int) {
 	}
 }
 
-// widen adds one call. It is called periodically, so that slow calls cannot keep the window closed.
+// widen adds one call. It is called periodically, so that slow calls cannot keep the window closed. Until callWindowMemory
+// after a refusal it does nothing, since each added call would be the next refusal.
 func (w *callWindow) widen() {
-	if w.credit != 0 {
+	if w.credit != 0 && time.Since(w.refusedAt) > callWindowMemory {
 		w.credit += repliesPerRefusal
 	}
 }

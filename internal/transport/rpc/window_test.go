@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -78,22 +79,68 @@ func TestCallThatWaitsForTheWindowIsNotSentAndNotBlockedForEver(t *testing.T) {
 	})
 }
 
-func TestOnlyRequestsOfClientsAreShed(t *testing.T) {
-	for _, request := range []struct {
-		role     Role
-		delay    time.Duration
-		position int
-		expected bool
-	}{
-		{RoleClient, maxExcessDelay, FairShare + 1, false},
-		{RoleClient, maxRequestDelay, FairShare, false},
-		{RoleClient, maxExcessDelay + 1, FairShare + 1, true},
-		{RoleClient, maxRequestDelay + 1, 1, true},
-		{RoleAdmin, time.Minute, 1, false},
-		{RoleServer, time.Minute, FairShare + 1, false},
-	} {
-		conn := &ServerConn{batchRequestCount: request.position,
-			connection: connection{peer: Peer{Role: request.role}, socket: socket{isPolled: true, polled: polledSocket{delay: request.delay}}}}
-		assert.Equal(t, request.expected, conn.isShed(), "%+v", request)
-	}
+// The server refuses the oldest call after younger ones have begun to wait for the window.
+func TestRefusedCallKeepsItsPosition(t *testing.T) {
+	runInMemory(t, fixtureConfig{}, func(t *testing.T, f *fixture) {
+		const youngerCount, serviceTime = 20, 10 * time.Millisecond
+		var mutex sync.Mutex
+		var served []string
+		refusalCount := 0
+		f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, requestID uint64, payload []byte) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			if string(payload) == "oldest" && refusalCount < 2 {
+				refusalCount++
+				time.AfterFunc(serviceTime, func() { conn.ReplyOverloaded(requestID) })
+				return
+			}
+			served = append(served, string(payload))
+			time.AfterFunc(serviceTime, func() { conn.Reply(requestID, nil) })
+		})
+		call := func(name string, startedAt time.Time) error {
+			return f.pool.StartWithTiming(f.address, methodTest, Bytes(name), nil, Timing{Age: time.Since(startedAt)}, false).Wait(t.Context(), 0)
+		}
+		startedAt := time.Now()
+		require.ErrorIs(t, call("oldest", startedAt), ErrOverloaded)
+		var callers sync.WaitGroup
+		for range youngerCount {
+			callers.Go(func() {
+				time.Sleep(time.Millisecond)
+				assert.NoError(t, call("younger", time.Now()))
+			})
+		}
+		require.ErrorIs(t, call("oldest", startedAt), ErrOverloaded)
+		require.NoError(t, call("oldest", startedAt))
+		callers.Wait()
+		require.LessOrEqual(t, slices.Index(served, "oldest"), 2*minCallWindow, "younger calls that were served before the retry of the oldest")
+	})
+}
+
+func TestTimingIncludesTheWaitInTheClient(t *testing.T) {
+	runInMemory(t, fixtureConfig{}, func(t *testing.T, f *fixture) {
+		const serviceTime = 20 * timingResolution
+		handleWithCapacity(f, new(atomic.Int64))
+		require.ErrorIs(t, f.pool.Call(t.Context(), f.address, methodTest, nil, nil), ErrOverloaded)
+		timings := make(chan Timing, minCallWindow+1)
+		f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, requestID uint64, _ []byte) {
+			timings <- GetTiming(requestID)
+			time.AfterFunc(serviceTime, func() { conn.Reply(requestID, nil) })
+		})
+		for range minCallWindow {
+			defer f.pool.Start(f.address, methodTest, nil, nil).Cancel()
+			require.Zero(t, <-timings)
+		}
+		held := f.pool.StartWithTiming(f.address, methodTest, nil, nil, Timing{Age: 3 * serviceTime, Timeout: 5 * serviceTime}, false)
+		require.NoError(t, held.Wait(t.Context(), 0))
+		received := <-timings
+		require.InDelta(t, 4*serviceTime, received.Age, float64(timingResolution))
+		require.InDelta(t, 4*serviceTime, received.Timeout, float64(timingResolution))
+	})
+}
+
+func TestTimingIsLimitedToItsBits(t *testing.T) {
+	requestID := encodeRequestID(7, Timing{Age: time.Hour, Timeout: time.Hour})
+	require.Equal(t, uint64(7), requestID&sequenceMask)
+	require.Equal(t, Timing{Age: timingMask * timingResolution, Timeout: timingMask * timingResolution}, GetTiming(requestID))
+	require.Equal(t, uint64(7), encodeRequestID(7, Timing{Age: -time.Hour, Timeout: -time.Hour}))
 }

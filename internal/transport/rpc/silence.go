@@ -1,0 +1,95 @@
+package rpc
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A missing reply is no evidence of a failure while this process has not read what the peer has sent, or while the peer has announced
+// a backlog. Probes, repeated requests and new connections would add to the load that causes either. See journal/overload-order.md.
+
+// maxBacklogNotice bounds the duration of one AnnounceBacklog, and so the delay that it adds to the detection of a failure.
+const maxBacklogNotice = 6 * time.Second
+
+// AnnounceBacklog tells the dialer that its requests wait in a queue, and that no reply need arrive for duration. The notice is a
+// pong whose request id is that duration in milliseconds, which clients of earlier releases ignore.
+func (c *ServerConn) AnnounceBacklog(duration time.Duration) {
+	c.queueOrClose(frameHeader{kind: framePong, requestID: uint64(duration.Milliseconds())}, nil)
+	c.Flush()
+}
+
+func (c *clientConn) handlePong(pong frame) {
+	if pong.requestID != 0 {
+		duration := time.Duration(min(pong.requestID, uint64(maxBacklogNotice.Milliseconds()))) * time.Millisecond
+		c.backlogDeadline.Store(new(time.Now().Add(duration)))
+	}
+}
+
+// GetAnnouncedBacklog returns the remaining duration of the last AnnounceBacklog from address, or zero.
+func (p *Pool) GetAnnouncedBacklog(address string) time.Duration {
+	p.mutex.Lock()
+	conn := p.connections[address]
+	p.mutex.Unlock()
+	if conn == nil {
+		return 0
+	}
+	return conn.getAnnouncedBacklog()
+}
+
+func (c *clientConn) getAnnouncedBacklog() time.Duration {
+	if deadline := c.backlogDeadline.Load(); deadline != nil {
+		return max(time.Until(*deadline), 0)
+	}
+	return 0
+}
+
+// hasUnreadInput reports whether input has arrived that the reader has not finished with.
+func (c *clientConn) hasUnreadInput() bool {
+	established := c.connection.Load()
+	return established != nil && (established.socket.hasUnreadInput() || c.isReading.Load())
+}
+
+func (s *socket) hasUnreadInput() bool {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if !s.isRaw || s.isClosed {
+		return false
+	}
+	size, err := unix.IoctlGetInt(s.raw.descriptor, unix.SIOCINQ)
+	return err == nil && size > 0
+}
+
+// waitForReader reports whether c is complete, once the input that has already arrived has been read. It leaves the signal in c.done.
+func (c *call) waitForReader(ctx context.Context) (isComplete bool) {
+	if len(c.done) > 0 || !c.conn.hasUnreadInput() {
+		return len(c.done) > 0
+	}
+	batchDone := c.conn.getBatchDone()
+	if c.conn.hasUnreadInput() { // Otherwise that batch has ended before getBatchDone.
+		select {
+		case <-c.done:
+			c.done <- struct{}{}
+		case <-batchDone:
+		case <-ctx.Done():
+		}
+	}
+	return len(c.done) > 0
+}
+
+// getBatchDone returns a channel that the next endBatch closes.
+func (c *clientConn) getBatchDone() <-chan struct{} {
+	for {
+		if existing := c.batchDone.Load(); existing != nil {
+			return *existing
+		}
+		c.batchDone.CompareAndSwap(nil, new(make(chan struct{})))
+	}
+}
+
+func (c *clientConn) signalBatchDone() {
+	if c.isReading.Store(false); c.batchDone.Load() != nil {
+		close(*c.batchDone.Swap(nil))
+	}
+}
