@@ -48,6 +48,8 @@ type fileSystemState struct {
 	acls     atomic.Pointer[aclCache]
 	// checksEdges is set once a response has shown that the cluster has version 3.
 	checksEdges atomic.Bool
+	// routeFetches has the addresses for which askServer has a request pending.
+	routeFetches sync.Map
 
 	mutex          sync.Mutex
 	refresh        refreshState

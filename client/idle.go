@@ -39,7 +39,7 @@ func (s *fileSystemState) pollIfIdle(ctx context.Context, poller *idlePoller) {
 		hasAnswered := s.client.fetchManagers(attempt, s.client.idlePool, s.id, poller.server)
 		cancel()
 		if hasAnswered {
-			s.fetchRouteFromServer(ctx, s.client.idlePool, poller.server)
+			s.fetchRouteFromServer(ctx, s.client.idlePool, poller.server, func() {})
 			return
 		}
 	}

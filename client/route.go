@@ -5,6 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -93,9 +94,8 @@ func (s *fileSystemState) refreshRoute(ctx context.Context, staleVersion uint64,
 		servers = s.chooseRouteServers(firstServer)
 	}
 	for _, address := range servers {
-		// While servers queue handshakes, a refresh adds none.
-		if pool := s.client.pool; !isFresh() && (!pool.HasQueuedHandshake() || pool.GetState(address) == rpc.StateConnected) {
-			s.fetchRouteFromServer(ctx, s.client.pool, address)
+		if !isFresh() && (s.client.pool.GetState(address) == rpc.StateConnected || s.mayDialForRoute()) {
+			s.askServer(ctx, address)
 		}
 	}
 	if s.endRefresh(isFresh(), reason) {
@@ -176,13 +176,47 @@ func (s *fileSystemState) chooseRouteServers(firstServer string) (servers []stri
 	return servers
 }
 
-// fetchRouteFromServer ignores errors, since the caller goes on to the next source.
-func (s *fileSystemState) fetchRouteFromServer(ctx context.Context, pool *rpc.Pool, address string) {
+// mayDialForRoute reports false while a server has queued a handshake of this client, or an earlier refresh has one in progress.
+func (s *fileSystemState) mayDialForRoute() bool {
+	for address := range s.routeFetches.Range {
+		if s.client.pool.GetState(address.(string)).IsInHandshake() {
+			return false
+		}
+	}
+	return !s.client.pool.HasQueuedHandshake()
+}
+
+// askServer returns when the server at address has answered or is silent. A late answer still applies, since an overloaded client
+// or server would otherwise repeat the request without end. Meanwhile that server is not asked again.
+func (s *fileSystemState) askServer(ctx context.Context, address string) {
+	if _, isPending := s.routeFetches.LoadOrStore(address, nil); isPending {
+		return
+	}
+	released := make(chan struct{})
+	release := sync.OnceFunc(func() { close(released) })
+	s.client.startTask(slowLeaderTimeout, func(ctx context.Context) {
+		defer release()
+		defer s.routeFetches.Delete(address)
+		s.fetchRouteFromServer(ctx, s.client.pool, address, release)
+	})
+	select {
+	case <-released:
+	case <-ctx.Done():
+	case <-s.client.lifetime.Done():
+	}
+}
+
+// fetchRouteFromServer ignores errors, since the caller goes on to the next source. It calls onSilence whenever a page takes over
+// router.SilenceTimeout.
+func (s *fileSystemState) fetchRouteFromServer(ctx context.Context, pool *rpc.Pool, address string, onSilence func()) {
 	delta, err := route.Fetch(s.id, s.route.Load().Version(), func(request *pb.RouteRequest) (*pb.RouteDelta, error) {
 		page := new(pb.RouteDelta)
 		call := pool.Start(address, rpc.Method(pb.Method_METHOD_GET_ROUTE), request, page)
 		defer call.Cancel()
-		return page, call.Wait(ctx, router.SilenceTimeout)
+		if errors.Is(call.Wait(ctx, router.SilenceTimeout), rpc.ErrTimeout) {
+			onSilence()
+		}
+		return page, call.Wait(ctx, 0)
 	})
 	if err == nil {
 		_ = s.applyRouteDelta(delta)

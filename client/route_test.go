@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/access/router"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
@@ -105,4 +106,16 @@ func TestUnissuedOperandOfRenameOrLinkIsStale(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRouteRefreshUsesAnAnswerThatArrivesAfterTheSilenceTimeout(t *testing.T) {
+	runWithStaleRoute(t, func(t *testing.T, f *fixture, stale user, directory uint64) {
+		for _, manager := range f.Managers() {
+			f.Network.Isolate(manager.Name)
+		}
+		for _, server := range f.Servers() {
+			f.Network.SetLinkDelay(server.Name, stale.host, 2*router.SilenceTimeout, 2*router.SilenceTimeout)
+		}
+		f.check(stale.CreateAt(f.ctx, directory, "file", 0o644))
+	})
 }

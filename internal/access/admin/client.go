@@ -154,17 +154,21 @@ func (c *Client) callAddress(ctx context.Context, address string, method pb.Mana
 	return result.UnmarshalVT(reply.Result)
 }
 
-// sendAttempt waits for AttemptTimeout, and again while the manager has the TLS handshake in its queue. The other managers
+// sendAttempt waits for AttemptTimeout, and again while a TLS handshake explains the silence. The other managers
 // have as many clients, and each would compute another handshake.
 func (c *Client) sendAttempt(ctx context.Context, address string, method pb.ManagerMethod, request rpc.Message, reply *pb.ManagerReply) error {
-	for {
-		attemptContext, cancel := context.WithTimeout(ctx, AttemptTimeout)
-		err := c.pool.Call(attemptContext, address, rpc.Method(method), request, reply)
-		cancel()
-		if !errors.Is(err, context.DeadlineExceeded) || ctx.Err() != nil || !c.pool.IsQueued(address) {
+	if ctx.Err() != nil {
+		return c.pool.Call(ctx, address, rpc.Method(method), request, reply) // It sends nothing.
+	}
+	call := c.pool.Start(address, rpc.Method(method), request, reply)
+	for isAlive := true; isAlive; isAlive = c.pool.GetState(address).IsInHandshake() {
+		if err := call.Wait(ctx, AttemptTimeout); !errors.Is(err, rpc.ErrTimeout) {
 			return err
 		}
 	}
+	expired, cancel := context.WithTimeout(ctx, 0)
+	defer cancel()
+	return call.Wait(expired, 0)
 }
 
 // IsRefusal reports whether err is a manager's final answer.

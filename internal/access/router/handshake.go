@@ -36,7 +36,8 @@ func (s *LeaderSearch) waitForHandshake(now time.Duration) bool {
 	case s.getForwarder(address) != "":
 		s.cancel(&s.primary)
 		s.primary = s.send(address, now)
-	case now-s.primary.sentAt >= forwardingDelay && s.findReplica(address, func(state rpc.ConnectionState) bool { return !isDisconnected(state) }) == "":
+	case now-s.primary.sentAt >= forwardingDelay && pool.IsQueued(address) &&
+		s.findReplica(address, func(state rpc.ConnectionState) bool { return !isDisconnected(state) }) == "":
 		if follower := s.findReplica(address, isDisconnected); follower != "" {
 			pool.Connect(follower)
 		}

@@ -188,24 +188,3 @@ func (c *recordConn) writeAdmitted(records []byte) (int, error) {
 	c.slot.release()
 	return c.Conn.Write(records)
 }
-
-// readAfterNotices reads the start of the listener's first TLS record, and passes the notices before it to onNotice.
-func (c *recordConn) readAfterNotices(destination []byte) (int, error) {
-	for noticeCount := 0; ; {
-		size, err := c.Conn.Read(destination)
-		offset := 0
-		for offset < size && destination[offset] == queueNotice {
-			offset++
-		}
-		if noticeCount += offset; noticeCount > maxNoticeCount {
-			return 0, fmt.Errorf("peer is %w: the TLS handshake is still queued after %d notices", ErrOverloaded, maxNoticeCount)
-		}
-		if offset < size || err != nil {
-			c.onNotice = nil
-			return copy(destination, destination[offset:size]), err
-		}
-		if err := c.onNotice(); err != nil {
-			return 0, err
-		}
-	}
-}

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -171,5 +172,32 @@ func TestEvictionClosesNoHandshake(t *testing.T) {
 		for _, call := range calls {
 			require.NoError(t, call.Wait(t.Context(), time.Minute))
 		}
+	})
+}
+
+// slowReadNetwork imitates a process that lacks CPU: its goroutines run a second after their input has arrived.
+type slowReadNetwork struct{ Network }
+
+type slowReadConn struct{ net.Conn }
+
+func (n slowReadNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.Network.Dial(ctx, address)
+	return slowReadConn{conn}, err
+}
+
+func (c slowReadConn) Read(destination []byte) (int, error) {
+	size, err := c.Conn.Read(destination[:min(len(destination), 300)])
+	if err == nil {
+		time.Sleep(time.Second)
+	}
+	return size, err
+}
+
+func TestDialerThatLacksCPUFinishesItsHandshake(t *testing.T) {
+	wrap := func(config *TransportConfig) { config.Network = slowReadNetwork{config.Network} }
+	runInMemory(t, fixtureConfig{usesTLS: true, editClient: wrap}, func(t *testing.T, f *fixture) {
+		start := time.Now()
+		require.NoError(t, f.callEcho())
+		require.Greater(t, time.Since(start), 2*defaultFailureTimeout)
 	})
 }

@@ -33,8 +33,8 @@ type clientConn struct {
 	dialDone      chan struct{}
 	// connection is nil until the handshake has succeeded.
 	connection atomic.Pointer[connection]
-	// handshake is set during a handshake with TLS.
-	handshake atomic.Pointer[handshakeProgress]
+	// handshake is set during a dial with TLS.
+	handshake atomic.Pointer[dialWatch]
 
 	// isAwaitingInput means that nothing has arrived since the last request, which may be cancelled.
 	isAwaitingInput  atomic.Bool
@@ -188,10 +188,11 @@ func (c *clientConn) releaseHeldFrameLocked(pending *call) {
 
 // connect dials, and leaves an established connection to a new goroutine, whose stack the handshake
 // has not grown.
-func (c *clientConn) connect() {
+func (c *clientConn) connect(watch *dialWatch) {
 	pool := c.pool
-	established, err := pool.transport.dial(pool.ctx, c.address, streamNone, c)
+	established, err := pool.transport.dial(pool.ctx, c.address, streamNone, watch)
 	if err != nil {
+		watch.finish()
 		if pool.ctx.Err() != nil {
 			err = ErrClosed
 		}
@@ -207,6 +208,7 @@ func (c *clientConn) connect() {
 	}
 	pool.evictIdleConnections(established.socket.hasReservedDescriptor)
 	c.connection.Store(established)
+	watch.finish()
 	c.sendHeldRequests()
 	close(c.dialDone)
 	if pool.ctx.Err() != nil { // Pool.Close may have missed the connection.

@@ -146,7 +146,7 @@ func TestSlowReaderOfPushesIsDisconnected(t *testing.T) {
 	runOnAllTransports(t, func(t *testing.T, f *fixture) {
 		conns := make(chan *ServerConn, 1)
 		f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, _ uint64, _ []byte) { conns <- conn })
-		nonReader, err := f.client.dial(t.Context(), f.address, streamNone, nil)
+		nonReader, err := f.client.dial(t.Context(), f.address, streamNone, new(dialWatch))
 		require.NoError(t, err)
 		defer nonReader.socket.close()
 		require.NoError(t, nonReader.queueFrame(frameHeader{kind: frameRequest, code: uint8(methodTest)}, nil))
@@ -164,7 +164,7 @@ func TestSlowReaderOfPushesIsDisconnected(t *testing.T) {
 func TestInvalidFrameClosesOnlyItsConnection(t *testing.T) {
 	runOnAllTransports(t, func(t *testing.T, f *fixture) {
 		for _, header := range []string{"\xff\xff\xff\x7f\x01\x01________", "\x00\x00\x00\x00\x63\x00________"} {
-			c, err := f.client.dial(t.Context(), f.address, streamNone, nil)
+			c, err := f.client.dial(t.Context(), f.address, streamNone, new(dialWatch))
 			require.NoError(t, err)
 			if c.session != nil {
 				c.session.records.isOutputBuffered = false

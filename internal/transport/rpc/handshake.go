@@ -29,10 +29,10 @@ var (
 	errPeerUsesPlaintext = fmt.Errorf("%w: this process uses TLS and the peer has no certificates", ErrTLSMismatch)
 )
 
-// dial opens a connection and completes its handshake. caller is nil for a stream.
-func (t *Transport) dial(ctx context.Context, address string, kind StreamKind, caller *clientConn) (*connection, error) {
+// dial opens a connection and completes its handshake.
+func (t *Transport) dial(ctx context.Context, address string, kind StreamKind, watch *dialWatch) (*connection, error) {
 	dialContext, cancel := context.WithTimeout(ctx, t.failureTimeout)
-	conn, err := t.network.Dial(dialContext, address)
+	conn, err := watch.connect(dialContext, t.network, address)
 	isTimeout := dialContext.Err() != nil && ctx.Err() == nil
 	cancel()
 	if err != nil {
@@ -44,11 +44,11 @@ func (t *Transport) dial(ctx context.Context, address string, kind StreamKind, c
 	c := new(connection)
 	c.socket.initialize(conn)
 	if c.socket.isRaw {
-		c.socket.raw.delaysAcknowledgements = caller != nil
+		c.socket.raw.delaysAcknowledgements = watch.caller != nil
 	}
 	stopWatching := context.AfterFunc(ctx, c.socket.close)
 	timeout := 2 * t.failureTimeout
-	err = t.runDialerHandshake(c, kind, caller, timeout)
+	err = t.runDialerHandshake(c, kind, watch, timeout)
 	switch {
 	case !stopWatching():
 		err = ctx.Err()
@@ -65,26 +65,15 @@ func (t *Transport) dial(ctx context.Context, address string, kind StreamKind, c
 	return c, nil
 }
 
-func (t *Transport) runDialerHandshake(c *connection, kind StreamKind, caller *clientConn, timeout time.Duration) error {
+func (t *Transport) runDialerHandshake(c *connection, kind StreamKind, watch *dialWatch, timeout time.Duration) error {
 	if err := c.socket.conn.SetDeadline(time.Now().Add(timeout)); err != nil {
 		return err
 	}
 	if t.tls != nil {
-		start := time.Now()
-		caller.setHandshake(&handshakeProgress{dueAt: start})
-		defer caller.setHandshake(nil)
-		onNotice := func() error {
-			dueAt := time.Now().Add(getNoticeInterval(time.Since(start)))
-			caller.setHandshake(&handshakeProgress{dueAt: dueAt, isQueued: true})
-			return c.socket.conn.SetDeadline(dueAt.Add(timeout))
-		}
-		c.session = &tlsSession{records: recordConn{Conn: c.socket.conn, onNotice: onNotice, isDialing: true, isOutputBuffered: true}}
+		watch.socket, watch.timeout, watch.start = &c.socket, timeout, time.Now()
+		c.session = &tlsSession{records: recordConn{Conn: c.socket.conn, watch: watch, isOutputBuffered: true}}
 		if err := c.session.runHandshake(tls.Client, t.tls.getState(t.logger).client); err != nil {
 			_ = c.session.records.flushHandshake() // It may have an alert.
-			return err
-		}
-		// The listener has computed its first step, which a new dial would discard.
-		if err := c.socket.conn.SetDeadline(time.Now().Add(timeout)); err != nil {
 			return err
 		}
 	}
@@ -93,9 +82,9 @@ func (t *Transport) runDialerHandshake(c *connection, kind StreamKind, caller *c
 		return err
 	}
 	// TLS has shown that a daemon is listening, which executes no request unless it accepts the hello.
-	isPipelined := t.tls != nil && caller != nil
+	isPipelined := t.tls != nil && watch.caller != nil
 	if isPipelined {
-		caller.sendHeldRequestsOn(c, refusalLingerSize/2)
+		watch.caller.sendHeldRequestsOn(c, refusalLingerSize/2)
 	}
 	reply, err := readHello(c.getBlockingConn())
 	if err != nil {
@@ -167,7 +156,7 @@ func (t *Transport) refuseHandshake(c *connection, verdict status, cause error) 
 
 func (t *Transport) finishHandshake(c *connection, kind StreamKind, isDialer bool) error {
 	if c.session != nil {
-		c.session.records.isOutputBuffered, c.session.records.isDialing = true, false
+		c.session.records.isOutputBuffered, c.session.records.watch = true, nil
 	}
 	// A dialer of calls notices silence by itself. A listener whose push was lost in a partition would back off for
 	// as long again, and every later reply on that connection would wait for the retransmission.
@@ -200,31 +189,6 @@ func (s *tlsSession) runHandshake(wrap func(net.Conn, *tls.Config) *tls.Conn, co
 	}()
 	s.conn = wrap(&s.records, config)
 	return classifyTLSError(s.conn.Handshake())
-}
-
-// handshakeProgress is the state of a dialer's TLS handshake.
-type handshakeProgress struct {
-	// dueAt is when the listener's next message is expected.
-	dueAt time.Time
-	// isQueued means that the listener has sent a notice.
-	isQueued bool
-}
-
-// setHandshake does nothing for the nil caller of a stream.
-func (c *clientConn) setHandshake(progress *handshakeProgress) {
-	if c == nil {
-		return
-	}
-	previous := c.handshake.Swap(progress)
-	switch wasQueued := previous != nil && previous.isQueued; {
-	case !wasQueued && progress != nil && progress.isQueued:
-		c.pool.queuedCount.Add(1)
-	case wasQueued && progress == nil:
-		c.pool.queuedCount.Add(-1)
-		if c.pool.transport.Local().Role == RoleClient { // A new connection would wait in the listener's queue again.
-			c.lastSlowResponse.Store(new(time.Now()))
-		}
-	}
 }
 
 // setPeer records what the peer stated, overridden by what its certificate proves.

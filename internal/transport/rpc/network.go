@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -46,8 +47,44 @@ func (TCP) Listen(address string) (net.Listener, error) {
 
 // Dial implements Network.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAliveConfig: getKeepAliveConfig()}
-	return dialer.DialContext(ctx, "tcp", address)
+	return dialTCP(ctx, address, new(connectingSocket))
+}
+
+// connectingSocket is the socket of a dialTCP in progress. A process that lacks CPU runs its timers on time, but notices
+// only seconds later that the kernel has completed a connection.
+type connectingSocket struct {
+	atomic.Pointer[syscall.RawConn]
+}
+
+func dialTCP(ctx context.Context, address string, socket *connectingSocket) (net.Conn, error) {
+	dialer := net.Dialer{KeepAliveConfig: getKeepAliveConfig(), Control: func(_, _ string, raw syscall.RawConn) error {
+		socket.Store(&raw)
+		return nil
+	}}
+	dialContext, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() {
+		if !socket.isConnected() {
+			cancel()
+		}
+	})()
+	conn, err := dialer.DialContext(dialContext, "tcp", address)
+	if err != nil && dialContext.Err() != nil {
+		return nil, ctx.Err()
+	}
+	return conn, err
+}
+
+func (s *connectingSocket) isConnected() (isConnected bool) {
+	raw := s.Load()
+	if raw == nil {
+		return false
+	}
+	_ = (*raw).Control(func(descriptor uintptr) { // It fails for a closed socket.
+		_, err := syscall.Getpeername(int(descriptor))
+		isConnected = err == nil
+	})
+	return isConnected
 }
 
 func isOutOfDescriptors(err error) bool {

@@ -178,15 +178,13 @@ func (p *Pool) GetState(address string) ConnectionState {
 	if conn == nil {
 		return StateDisconnected
 	}
-	switch progress := conn.handshake.Load(); {
+	switch watch := conn.handshake.Load(); { // It is cleared after connection is set.
 	case conn.connection.Load() != nil:
 		return StateConnected
-	case progress == nil || time.Since(progress.dueAt) >= noticeTolerance:
-		return StateDisconnected
-	case progress.isQueued:
-		return StateQueued
+	case watch != nil:
+		return watch.getState()
 	}
-	return StateHandshaking
+	return StateDisconnected
 }
 
 // HasQueuedHandshake reports whether a handshake in progress has had a notice from its listener.
@@ -250,7 +248,11 @@ func (p *Pool) getConnectionLocked(address string) *clientConn {
 		p.dialCount++
 		conn = &clientConn{pool: p, address: address, dialDone: make(chan struct{}), calls: map[uint64]*call{}}
 		p.connections[address] = conn
-		p.goroutines.Go(conn.connect)
+		watch := &dialWatch{caller: conn}
+		if p.transport.tls != nil {
+			conn.handshake.Store(watch)
+		}
+		p.goroutines.Go(func() { conn.connect(watch) })
 	}
 	conn.lastUsedEpoch = p.dialCount
 	return conn

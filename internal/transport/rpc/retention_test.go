@@ -26,7 +26,7 @@ func requireRetentionIsBounded(t *testing.T, input []byte) {
 		})
 		require.NoError(t, f.callEcho())
 		for range connectionCount {
-			c, err := f.client.dial(t.Context(), f.address, streamNone, nil)
+			c, err := f.client.dial(t.Context(), f.address, streamNone, new(dialWatch))
 			require.NoError(t, err)
 			t.Cleanup(c.socket.close)
 			output := input
@@ -64,7 +64,7 @@ func TestSmallIncompleteRequestsAreBoundedAcrossConnections(t *testing.T) {
 		incomplete := make([]byte, requestSize)
 		binary.LittleEndian.PutUint32(incomplete, requestSize)
 		for range 8 * allowedCount {
-			c, err := f.client.dial(t.Context(), f.address, streamNone, nil)
+			c, err := f.client.dial(t.Context(), f.address, streamNone, new(dialWatch))
 			require.NoError(t, err)
 			t.Cleanup(c.socket.close)
 			require.NoError(t, c.socket.write(incomplete, time.Minute))

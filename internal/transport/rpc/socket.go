@@ -132,14 +132,17 @@ func (s *socket) setWritingToConn(isWriting bool) (isPolled bool) {
 	return s.isPolled
 }
 
-// hasPeerClosed reports whether either end is known to have closed the connection. It does not block.
-func (s *socket) hasPeerClosed() bool {
+// hasPeerClosed reports whether either end is known to have closed the connection.
+func (s *socket) hasPeerClosed() bool { return s.hasEvent(unix.POLLRDHUP) }
+
+// hasEvent reports whether the socket is closed or poll(2) shows one of events. It does not block.
+func (s *socket) hasEvent(events int16) bool {
 	s.mutex.RLock()
 	defer s.mutex.RUnlock()
 	if s.isClosed || !s.isRaw {
 		return s.isClosed
 	}
-	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(s.raw.descriptor), Events: unix.POLLRDHUP}}, 0)
+	readyCount, _ := unix.Poll([]unix.PollFd{{Fd: int32(s.raw.descriptor), Events: events}}, 0)
 	return readyCount > 0
 }
 

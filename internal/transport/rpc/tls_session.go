@@ -19,12 +19,9 @@ type recordConn struct {
 	net.Conn
 	// slot is set during the TLS handshake of an accepted connection.
 	slot *handshakeSlot
-	// onNotice is set in a dialer until the listener's first TLS record begins.
-	onNotice func() error
-
-	// isDialing means that a read first writes the buffered output, so that the last flight of TLS, the hello and the
-	// first requests share a packet.
-	isDialing bool
+	// watch is set during the handshake of a dialer. A read then first writes the buffered output, so that the last flight of
+	// TLS, the hello and the first requests share a packet.
+	watch *dialWatch
 
 	isInputBuffered bool
 	input           []byte
@@ -44,11 +41,8 @@ func (noInputError) Temporary() bool { return true }
 
 func (c *recordConn) Read(destination []byte) (int, error) {
 	if !c.isInputBuffered {
-		if err := c.flushHandshake(); err != nil {
-			return 0, err
-		}
-		if c.onNotice != nil {
-			return c.readAfterNotices(destination)
+		if c.watch != nil {
+			return c.readWatched(destination)
 		}
 		return c.readAdmitted(destination)
 	}
@@ -77,9 +71,6 @@ func (c *recordConn) Write(records []byte) (int, error) {
 }
 
 func (c *recordConn) flushHandshake() (err error) {
-	if !c.isDialing {
-		return nil
-	}
 	if output := c.takeOutput(); output != nil {
 		_, err = c.Conn.Write(output.data)
 		output.release()
