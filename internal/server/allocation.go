@@ -37,6 +37,8 @@ type candidate struct {
 	// closedUntil excludes it from the open partitions, and unusableUntil from the fallbacks too.
 	closedUntil, unusableUntil time.Duration
 	addedLoad                  placement.AddedLoad
+	// burstCount is the count of subdirectories that this partition has placed in bursts.
+	burstCount uint64
 }
 
 type candidateTable struct {
@@ -123,13 +125,23 @@ func (f *fileSystem) chooseOpenPartition(request transaction.PlacementRequest, n
 		// The overflow of one directory stays together, so its commits batch and its listings need few requests.
 		return findUsable(request.Parent + request.PartitionID).ID
 	}
+	isBurst := f.routes.IsBurst()
+	if isBurst && slices.ContainsFunc(open, func(entry agent.OpenPartition) bool { return entry.ID == request.PreviousID && isUsable(entry) }) {
+		return request.PreviousID // A second plan must not skip a position of the round robin.
+	}
 	chosen, other := placement.DrawLeastLoaded(func() agent.OpenPartition { return findUsable(uint64(rand.Uint32())) }, func(entry agent.OpenPartition) float64 {
 		return entry.Load + f.candidates.byID[entry.ID].addedLoad.EstimateTotal(now, len(open))
 	})
 	if chosen.ID == 0 {
 		return 0
 	}
-	if !f.server.config.SpreadDirectories && request.SiblingCount < maxKeptSiblings && !f.routes.IsBurst() {
+	if isBurst {
+		next := findUsable(placement.GetBurstIndex(request.PartitionID, f.candidates.byID[request.PartitionID].burstCount, len(open)))
+		f.candidates.update(request.PartitionID, now, func(record *candidate) { record.burstCount++ })
+		if next.Load <= maxKeptLoadRatio*max(chosen.Load, other.Load) {
+			chosen = next
+		}
+	} else if !f.server.config.SpreadDirectories && request.SiblingCount < maxKeptSiblings {
 		if index := slices.IndexFunc(open, func(entry agent.OpenPartition) bool { return entry.ID == request.PartitionID }); index >= 0 {
 			// Only this server keeps directories in this partition, so its own additions are not multiplied.
 			getLoad := func(entry agent.OpenPartition) float64 {

@@ -3,6 +3,7 @@ package placement
 import (
 	"cmp"
 	"math"
+	"math/bits"
 	"slices"
 	"time"
 )
@@ -57,4 +58,12 @@ func (a AddedLoad) EstimateTotal(now time.Duration, openCount int) float64 {
 // AddDirectory records a directory that is placed at now.
 func (a *AddedLoad) AddDirectory(now time.Duration) {
 	a.load, a.updateTime = a.GetOwn(now)+DirectoryLoad, now
+}
+
+// GetBurstIndex returns the index in the open list for the directory with the given sequence among those that the partition
+// parentID places in a burst. No load shows these directories yet, so each parent partition uses round robin. The
+// golden ratio spaces the starts of consecutive ids evenly. See journal/cold-start.md.
+func GetBurstIndex(parentID, sequence uint64, openCount int) uint64 {
+	start, _ := bits.Mul64(parentID*0x9e3779b97f4a7c15, uint64(openCount))
+	return (start + sequence) % uint64(openCount)
 }

@@ -100,6 +100,8 @@ type PlacementRequest struct {
 	// SiblingCount is the number of subdirectories of Parent.
 	SiblingCount int
 	ClientID     uint64
+	// PreviousID is the partition that the last plan of the same request chose, or zero.
+	PreviousID uint64
 }
 
 // Placement is where a new inode is allocated.

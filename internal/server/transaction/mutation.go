@@ -40,6 +40,8 @@ type Mutation struct {
 	job *job
 	// hasSlowAllocation is set after errSlowAllocation.
 	hasSlowAllocation bool
+	// placedID is the partition that the last plan chose for the new inode.
+	placedID uint64
 }
 
 // Submit takes a mutation for which IsDirect is false, and does not block. If the result is true, the mutation is local after

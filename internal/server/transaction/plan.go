@@ -135,7 +135,7 @@ func (x *Executor) listRemoteReads(mutation *pb.Mutation, first *pb.LeaseKey) []
 func (x *Executor) assignSteps(p *plan, view *recordingView) (err error) {
 	var remoteSteps []*pb.Step
 	mutation := p.Command.Mutation
-	request := PlacementRequest{PartitionID: x.partitionID, Parent: mutation.Inode, ClientID: p.Command.Session.GetClientId()}
+	request := PlacementRequest{PartitionID: x.partitionID, Parent: mutation.Inode, ClientID: p.Command.Session.GetClientId(), PreviousID: p.placedID}
 	x.inspect(func(state *partition.Partition) {
 		request.State, request.HasNumbers = state.GetState(), state.HasNumbers()
 		steps := slices.Concat(view.checks, p.planner.Steps)
@@ -163,6 +163,7 @@ func (x *Executor) assignSteps(p *plan, view *recordingView) (err error) {
 		if p.placement, err = x.peers.ChoosePartition(request); err == nil && p.placement.PartitionID != x.partitionID {
 			p.addRemoteStep(p.placement.PartitionID, creation)
 		}
+		p.placedID = p.placement.PartitionID
 	}
 	p.isLocal = err == nil && len(p.shares) == 0
 	return err

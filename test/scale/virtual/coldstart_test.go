@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/manager/placement"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
@@ -107,4 +108,37 @@ func TestJobOnIdleFileSystemSpreadsItsDirectories(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestJobStartsWithoutTheManagers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		farm := startIdleFarm(t, 16, 64, 4)
+		for _, manager := range farm.cluster.Managers() {
+			manager.Kill()
+		}
+		_, longest := farm.runJob(t, 0)
+		t.Logf("longest mkdir %v", longest)
+		require.Less(t, longest, time.Second)
+	})
+}
+
+// The managers place replicas on the servers before they count them as down.
+func TestJobStartsWhileServersFail(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		farm := startIdleFarm(t, 48, 128, 4)
+		hasReplica := map[string]bool{}
+		for _, partition := range farm.listPartitions(t) {
+			for _, replica := range partition.Replicas {
+				hasReplica[replica.ServerName] = true
+			}
+		}
+		for _, server := range farm.cluster.Servers() {
+			if !hasReplica[server.Name] {
+				server.LosePower()
+			}
+		}
+		_, longest := farm.runJob(t, 0)
+		t.Logf("longest mkdir %v", longest)
+		require.Less(t, longest, placement.MaxGrowthWait+time.Second)
+	})
 }
