@@ -17,6 +17,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [The serial part of one busy directory](one-directory.md)
 - [The client's CPU time per frame](client-cpu.md)
 - [The slowest calls at 20,000 frames/s](peak-latency.md)
+- [Spending idle time on shorter waits](low-latency.md)
 - [The cost of instrumentation](instrumentation-cost.md)
 - [The load generator](load-generator.md)
 - [What the fixes of cluster version 4 cost](cost-of-version-4.md)

@@ -378,11 +378,29 @@ func TestReadsShareARequestOnlyUntilItIsSent(t *testing.T) {
 		p := leader.getPeer(c.nodes[1])
 		p.isFlushDue.Store(true) // As during a cycle of the event loop.
 		first, second := startRead(leader.group()), startRead(leader.group())
-		p.writeFrame()
+		p.flushTask.Run()
 		time.Sleep(1500 * time.Microsecond)
 		require.Equal(t, 2*time.Millisecond, c.measureRead(leader.group()))
 		require.NoError(t, errors.Join(<-first, <-second))
 		require.EqualValues(t, 2, leader.getStatistics().ReadConfirmations)
+	})
+}
+
+func TestLowLatencyConfirmationDoesNotWaitForTheEndOfACycle(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader, follower := c.nodes[0], c.nodes[1]
+		c.createGroups(1, c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		c.network.SetDelay(time.Millisecond, time.Millisecond)
+		leader.preferPeers(follower)
+		for _, p := range []*peer{leader.getPeer(follower), follower.getPeer(leader)} {
+			p.isFlushDue.Store(true) // As during a cycle of the event loop.
+		}
+		require.Equal(t, 2*time.Millisecond, c.measureRead(leader.group()))
+	}, func(c *testCluster) {
+		for _, n := range c.nodes {
+			n.batching.PolicyWithoutLoop.IsLowLatency = true
+		}
 	})
 }
 

@@ -69,3 +69,43 @@ func TestOnlyAPacedLoopWithSpareTimeToleratesALongerBacklog(t *testing.T) {
 	assert.Equal(t, maxPacedWorkerBacklog, (&Policy{PollInterval: DefaultMaxPollInterval}).GetMaxWorkerBacklog())
 	assert.Equal(t, maxWorkerBacklog, (&Policy{PollInterval: DefaultMaxPollInterval, IsBusy: true}).GetMaxWorkerBacklog())
 }
+
+func TestLowLatencyRequiresIdleTimeAndFewPeers(t *testing.T) {
+	for name, test := range map[string]struct {
+		eventCount, streamCount int
+		utilizationPercent      time.Duration
+		expected                bool
+	}{
+		"three servers with idle time":   {3000, 2, 55, true},
+		"three saturated servers":        {7000, 2, 85, false},
+		"three servers with small polls": {800, 2, 20, false},
+		"one server with small polls":    {800, 0, 20, false},
+		"the studio's load":              {480, 16, 30, false},
+		"four times the studio's load":   {1920, 16, 60, false},
+		"hundreds of peers":              {8000, 300, 55, false},
+	} {
+		load := Load{
+			Window: window, EventCount: test.eventCount, ConnectionCount: 3000, StreamCount: test.streamCount,
+			ServiceTime: window * test.utilizationPercent / 100,
+		}
+		var policy Policy
+		for range 2 {
+			policy = policy.ChooseNext(load, DefaultMaxPollInterval)
+		}
+		assert.Equal(t, test.expected, policy.IsLowLatency, name)
+		assert.Equal(t, test.expected, policy.SyncInterval <= lowLatencySyncInterval, name)
+		assert.Equal(t, policy.IsBusy && !test.expected, policy.LimitsEntriesInFlight(), name)
+	}
+}
+
+func TestLowLatencyIgnoresSingleWindowsAndEndsWithPacing(t *testing.T) {
+	var policy Policy
+	var states []bool
+	for _, utilizationPercent := range []time.Duration{50, 50, 90, 50, 90, 90, 50, 50} {
+		load := Load{Window: window, EventCount: 3000, ConnectionCount: 3000, StreamCount: 2, ServiceTime: window * utilizationPercent / 100}
+		policy = policy.ChooseNext(load, DefaultMaxPollInterval)
+		states = append(states, policy.IsLowLatency)
+	}
+	assert.Equal(t, []bool{false, true, true, true, true, false, false, true}, states)
+	assert.False(t, policy.ChooseNext(Load{Window: window}, DefaultMaxPollInterval).IsLowLatency)
+}

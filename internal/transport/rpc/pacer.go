@@ -38,7 +38,7 @@ func (t *Transport) GetBatchingPolicy() *batching.Policy {
 // IsBusy returns that field of GetBatchingPolicy.
 func (t *Transport) IsBusy() bool { return t.GetBatchingPolicy().IsBusy }
 
-// pacer measures the load of an event loop, and applies the resulting policy to its polls. It belongs to the worker that polls.
+// pacer measures the load of an event loop, and applies the resulting policy to its polls. eventLoop.mutex guards it.
 type pacer struct {
 	maxPollInterval time.Duration
 	origin          time.Time
@@ -48,9 +48,8 @@ type pacer struct {
 	policy      atomic.Pointer[batching.Policy]
 	serviceTime atomic.Int64
 
-	// interval is zero while every event is served at once.
-	interval, nextPoll time.Duration
-	urgent             []*polledSocket
+	nextPoll time.Duration
+	urgent   []*polledSocket
 
 	window      uint32
 	windowStart time.Duration
@@ -77,21 +76,22 @@ func (p *pacer) countEvent(polled *polledSocket) {
 }
 
 // recordPoll schedules the next poll, and reports whether a window has ended.
-func (p *pacer) recordPoll() (hasWindowEnded bool) {
+func (p *pacer) recordPoll(streamCount int) (hasWindowEnded bool) {
 	now := p.getTime()
 	p.load.PollCount++
 	if hasWindowEnded = now-p.windowStart >= pacingWindow; hasWindowEnded {
 		p.load.Window, p.load.ServiceTime = now-p.windowStart, time.Duration(p.serviceTime.Swap(0)/int64(p.processorCount))
+		p.load.StreamCount = streamCount
 		for _, polled := range p.busySockets {
 			p.load.UrgentEventCount += polled.eventCount
 		}
 		policy := p.policy.Load().ChooseNext(p.load, p.maxPollInterval)
 		p.policy.Store(&policy)
-		if p.interval, p.urgent = policy.PollInterval, nil; policy.IsPaced() {
+		if p.urgent = nil; policy.IsPaced() {
 			p.urgent = p.busySockets
 		}
 		p.window, p.windowStart, p.load, p.busySockets = p.window+1, now, batching.Load{}, nil
 	}
-	p.nextPoll = now + p.interval
+	p.nextPoll = now + p.policy.Load().PollInterval
 	return hasWindowEnded
 }
