@@ -38,6 +38,15 @@ func (c *chainCache) isValid(digest chainDigest, now time.Time) bool {
 	return found && !now.Before(period.notBefore) && !now.After(period.notAfter)
 }
 
+// GetValidity returns the period in which VerifyChain accepts chain, if it has done so recently, and otherwise zero times.
+func (c *Credentials) GetValidity(chain []*x509.Certificate) (notBefore, notAfter time.Time) {
+	digest := computeDigest(chain)
+	c.verified.mutex.Lock()
+	defer c.verified.mutex.Unlock()
+	period := c.verified.periods[digest]
+	return period.notBefore, period.notAfter
+}
+
 // addChain records the period in which every certificate of verified, which ends with the authority, is valid.
 func (c *chainCache) addChain(digest chainDigest, verified []*x509.Certificate) {
 	period := validityPeriod{verified[0].NotBefore, verified[0].NotAfter}

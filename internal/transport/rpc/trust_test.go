@@ -128,3 +128,28 @@ func TestRelativeCertificateDirectoryIsReloadedAfterChdir(t *testing.T) {
 	t.Chdir("/")
 	require.Greater(t, time.Until(config.GetExpiry(slog.New(slog.DiscardHandler))), time.Minute)
 }
+
+func TestCertificateIsVerifiedAgainOnlyWhenTheResultCanChange(t *testing.T) {
+	const validity = maxTrustSweepInterval / 2
+	runWithCertificateFiles(t, time.Hour, time.Hour, func(t *testing.T, f *fixture, _, _ *certificateFiles) {
+		require.NoError(t, f.callEcho())
+		time.Sleep(2 * tlsReloadInterval)
+		bundle, err := f.authority.Issue(certificate.Identity{Role: RoleAdmin}, validity)
+		require.NoError(t, err)
+		config, err := NewTLSConfig(bundle)
+		require.NoError(t, err)
+		pool := NewTransport(TransportConfig{Network: f.client.network, TLS: config}).NewPool(PoolConfig{})
+		defer pool.Close()
+		require.NoError(t, callEcho(pool, f.address, nil))
+		time.Sleep(2 * tlsReloadInterval)
+
+		synctest.Wait()
+		first := &f.server.transport.trust.verified[0]
+		time.Sleep(validity - 3*tlsReloadInterval)
+		synctest.Wait()
+		require.Same(t, first, &f.server.transport.trust.verified[0], "a verification of all replaces the slice")
+		require.Equal(t, 2, f.server.ConnectionCount())
+		time.Sleep(3 * tlsReloadInterval)
+		require.Equal(t, 1, f.server.ConnectionCount())
+	})
+}
