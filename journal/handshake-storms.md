@@ -133,3 +133,69 @@ The dialer lacked one fact: whether the silent process is running. The kernel co
 
 A notice is not authenticated. It can only delay a client, as dropping its packets would, and a dial ends after 64. The priority of a daemon is only a claim too.
 The cost: a listener that is cut off after it has queued a handshake for T seconds stalls that client's calls for up to min(T, 4) + 0.9 s.
+
+### Measurements
+
+2,000 clients start at once, and make 1,000 stats/s for 50 s on five servers with 5% of a core each. The host had a load of 50 to 110 on 32 cores throughout.
+Each row adds to the one above it. One connection of each client is the manager's.
+
+| Build | Runs | Timeouts | Connections per client |
+|---|---|---|---|
+| Before | 3 | 15,023; 38,243; 41,819 | 39 to 50 |
+| No shedding, notices, and no probes while queued | 1 | 7,516 | 6.8 |
+| A connected follower forwards | 1 | 1 | 5.1 |
+| One follower is dialed after 2 s, and probes share connections | 2 | 230; 462 | 5.0; 6.7 |
+| The follower answers reads itself | 1 | 936 | 5.1 |
+| Route refreshes dial nobody while a handshake is queued | 2 | 0 | 4.2; 4.8 |
+| With the next section, and [calls served by age](overload-order.md) | 3 | 0 | 4.3 to 4.6 |
+
+Finishing every handshake was not enough: the leader needs over 50 s for its 2,000 beside its requests. The three middle rows are within the noise of one another, so none shows a gain by itself.
+I had blamed the probes for the remaining connections. A count of dials by their callers showed 3,380 from route refreshes and 599 from probes.
+The longest call still takes 14 to 22 s.
+
+| Option | Verdict |
+|---|---|
+| No notices, and a dial without a timeout | The client must then probe a follower to exclude a pause, for as long as it waits. Not built. |
+| A notice every second | 2,000 queued handshakes would cost an estimated 20 to 30 ms per second, half of such a server. The cost would grow with the queue. Not built. |
+| A bound on the handshakes that one client process computes | Each would hold its slot through a run queue of seconds, and a failover would wait behind them. Not built. |
+
+## Clients that lack CPU
+
+On 40 real servers, the saturated side was the machines of the clients. In a Go process that lacks CPU, a goroutine that a timer wakes runs next, and one that a socket wakes joins the end of the run queue.
+So every timeout fires before the input that has already arrived is read. 2,000 clients in one process on 0.4 cores, against idle servers, showed it:
+
+| Build | Result of one run each |
+|---|---|
+| Before | Opens fail after 30 s; 20,895 connections by then |
+| The section above | The same; 19,459 |
+| Each read of a handshake has its own timeout, a connection that the kernel has completed is kept, and late routes are used | The same; 9,248 |
+| A dial that waits for this process, and not for the peer, causes no probe | The same; 8,200 |
+| One refresh has a handshake at a time, and [replies that have arrived are read first](overload-order.md) | No error in two runs; 6,146 connections in all, of at least 5,600 |
+
+The listener still closes a handshake whose dialer needs over 10 s for its second flight, since it is not authenticated yet.
+
+## The cost of a connection
+
+Medians of 1,000 handshakes on loopback, in two runs on the loaded host: the CPU time of each side's thread, with the system calls and a first message.
+
+| | Listener, µs | Dialer, µs | Bytes down, up | Verdict |
+|---|---|---|---|---|
+| P-256 with ML-KEM, a cached chain | 731, 811 | 846, 996 | 2,046, 2,177 | The default |
+| A chain that is not cached | 848, 970 | 958, 1,141 | the same | Once for each certificate |
+| X25519 with ML-KEM | 755, 871 | 831, 1,033 | 2,011, 2,122 | No gain |
+| P-256 alone | 578, 667 | 580, 727 | 956, 924 | 18 to 31% less, but not post-quantum |
+| A full handshake that issues a ticket | 736, 887 | 842, 1,010 | 2,630, 2,186 | |
+| A resumed one, with its key exchange | 560, 571 | 695, 769 | 1,929, 2,207 | 18 to 30% less. Not taken. |
+
+So the signatures are about a quarter, and ML-KEM another. A first call takes three round trips, and each first flight two packets of 1,500 bytes.
+Resumption at another server needs a ticket key that all servers share, with which any of them could forge a session of a manager or an admin. Resumption at the same server helps only after a cut without a restart,
+and would save a returning server with 3,000 clients about 0.6 s of CPU. No part of the handshake could be cut without a loss of security.
+
+What could be cut came after it. Every process verified each open connection once a second, which was 2% of the loaded clients' CPU on real machines. It now does so when the certificate files change, when the earliest
+certificate expires, and every 30 s. With 3,000 connections, the other seconds take 17 µs instead of 1.1 to 1.5 ms.
+
+An idle connection keeps 21 KB of heap and 8 KB of stack, both ends together, against 5 KB and 8 KB without TLS. The largest parts are the buffers of crypto/tls (7 KB) and its cipher states (3.5 KB), which it does not release.
+That is about 45 MB on a server with 3,000 clients, and was left as it is.
+
+Handshakes do not starve established connections. While 3,000 clients started on three servers and three managers with two cores each, the longest call of five connected clients was 20 to 39 ms, against 20 to 46 ms before, in three
+alternating runs. No Raft peer was lost. The longest first call of the new clients was 1.1 to 1.6 s, against 0.4 to 1.9 s. At 5% of a core, peers are still reported down for up to 2 s during a storm.

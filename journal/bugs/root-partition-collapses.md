@@ -47,7 +47,7 @@ The four changes were measured only together.
 
 ## Open
 
-**Connections still collapse.** In the second run, 46,000 frames/s on one new file system had 49,829 timeouts. The root's leader got only about 1,000 lookups per second, but three of its servers accepted 18,000 to 29,000 connections from 3,000 clients, and one needed 40 s until that ended. At 20,000 frames/s there was no error.
+**Connections still collapsed,** until [a later fix](shed-handshakes-repeat-at-every-replica.md). In the second run, 46,000 frames/s on one new file system had 49,829 timeouts. The root's leader got only about 1,000 lookups per second, but three of its servers accepted 18,000 to 29,000 connections from 3,000 clients, and one needed 40 s until that ended. At 20,000 frames/s there was no error.
 Whether the handshakes were shed, timed out, or completed and then lost to the 2 s failure timeout was not recorded. Five servers that shared one core on one machine did not reproduce it, presumably because loopback has no cost per packet.
 
 Not tried: a longer delay after a shed handshake, the slow peer's failure timeout for a connection whose handshake was slow, and no probes to a follower without a connection. The rule for slow servers also moves the root's leader during the storm, which sends every client to another server.
