@@ -143,11 +143,16 @@ func TestCertificateIsVerifiedAgainOnlyWhenTheResultCanChange(t *testing.T) {
 		require.NoError(t, callEcho(pool, f.address, nil))
 		time.Sleep(2 * tlsReloadInterval)
 
-		synctest.Wait()
-		first := &f.server.transport.trust.verified[0]
+		getFirstVerified := func() *trustedConnection {
+			synctest.Wait()
+			monitor := &f.server.transport.trust
+			monitor.mutex.Lock()
+			defer monitor.mutex.Unlock()
+			return &monitor.verified[0]
+		}
+		first := getFirstVerified()
 		time.Sleep(validity - 3*tlsReloadInterval)
-		synctest.Wait()
-		require.Same(t, first, &f.server.transport.trust.verified[0], "a verification of all replaces the slice")
+		require.Same(t, first, getFirstVerified(), "a verification of all replaces the slice")
 		require.Equal(t, 2, f.server.ConnectionCount())
 		time.Sleep(3 * tlsReloadInterval)
 		require.Equal(t, 1, f.server.ConnectionCount())
