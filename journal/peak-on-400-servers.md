@@ -11,4 +11,4 @@ One machine holds about 16 servers at the studio's load, and its loopback has no
 4. There, on 40 file systems with the trash, for ten minutes: is there a timeout or a wrong answer, with a lost server, a lost and returning zone and a growth storm in the last third? Where does the time go,
    beside the floor on the same machines?
 
-Question 3 runs first. If it has errors, the cluster is returned at once, since the ten minutes cost twice as much as everything before them.
+Question 3 runs first, and then 100 s with the faults of question 4. If either has errors, the cluster is returned at once: the budget allows only one run of ten minutes.
