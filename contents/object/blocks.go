@@ -97,9 +97,9 @@ func write(ctx context.Context, store Store, number, id uint64, parts [][]byte) 
 	return id, store.PutObject(ctx, FormatKey(number, id), stored...)
 }
 
-// readInterruptibly is Store.ReadObject, but returns when ctx ends even if the storage stalls. buffer is then still in use.
+// readInterruptibly is Store.ReadObject, but the end of ctx frees the caller even if the storage stalls. buffer may then still be in use.
 func readInterruptibly(ctx context.Context, store Store, key string, offset int64, buffer []byte) (int, error) {
-	return blocking.Call(ctx, func() (int, error) { return store.ReadObject(ctx, key, offset, buffer) })
+	return blocking.CallInline(ctx, func() (int, error) { return store.ReadObject(ctx, key, offset, buffer) })
 }
 
 // Read fills buffer with the verified bytes of an extent of the inode number, from the extent's start on. buffer must not be

@@ -49,6 +49,7 @@ func (f *fileSystem) Read(interrupt <-chan struct{}, in *fuse.ReadIn, buffer []b
 
 // readDirectly serves a read that bypasses the page cache.
 func (f *fileSystem) readDirectly(c call, file *openFile, in *fuse.ReadIn, buffer []byte) ([]byte, error) {
+	c = f.allowEarlyReply(c, in.Unique)
 	data, isSplit, err := f.readPart(c, file, in, buffer)
 	if !isSplit {
 		data, err = f.readContents(c.ctx, file, buffer, in.Offset, in.Flags&syscall.O_DIRECT != 0)

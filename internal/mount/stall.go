@@ -5,12 +5,15 @@ import (
 	"os/exec"
 	"syscall"
 	"time"
+	"unsafe"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/mulberry-render-works/rangefs/internal/mount/lockfile"
 	"github.com/mulberry-render-works/rangefs/internal/platform/blocking"
 )
 
-// A system call on a stalled data directory ignores every context. So no request makes one in its own goroutine.
+// A system call on a stalled data directory ignores every context. So a request makes one in another goroutine, or calls allowEarlyReply.
 
 // callLockStore is blocking.Run with the timeout of the mount. The lock store in the servers obeys ctx itself, and knows
 // what an interrupted request has left, so its caller waits for work.
@@ -73,4 +76,15 @@ func (f *fileSystem) undoGrant(lock lockfile.Owner, request lockRecord, former [
 		part.Typ = syscall.F_UNLCK
 		_ = f.setLock(ctx, lock, part)
 	}
+}
+
+// allowEarlyReply lets the request with the id unique read objects on its own goroutine. If its context ends during such a read, the
+// kernel gets the error at once, and later refuses the second reply. The request must fail after any error of an object's read.
+func (f *fileSystem) allowEarlyReply(c call, unique uint64) call {
+	c.thread.plan = nil // After an error, serve would discard the plan that the thread has by then.
+	c.ctx = blocking.WithAbandonHandler(c.ctx, func(err error) {
+		reply := fuse.OutHeader{Length: uint32(unsafe.Sizeof(fuse.OutHeader{})), Status: -int32(f.convertError(err)), Unique: unique}
+		f.loop.sendNotification(unsafe.Slice((*byte)(unsafe.Pointer(&reply)), reply.Length))
+	})
+	return c
 }

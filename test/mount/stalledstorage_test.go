@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"os"
+	"os/exec"
 	"sync"
 	"syscall"
 	"testing"
@@ -66,6 +67,28 @@ func TestCallsOnStalledStorageTimeOut(t *testing.T) {
 	))
 	require.ErrorIs(t, setRangeLock(contender, unix.F_OFD_SETLK, unix.F_WRLCK, 2, 2), syscall.EAGAIN)
 	requireOpenText(t, "pixels", files["read"])
+}
+
+// The first read blocks the goroutine of its request, and the second has one of its own.
+func TestReadersOfStalledStorageCanBeKilled(t *testing.T) {
+	f, stall := startStallingFixture(t)
+	m := f.mount()
+	writeFile(t, m.Path("frame"), "pixels")
+	file := openFile(t, m.Path("frame"), os.O_RDONLY)
+	resume := stall()
+	for range 2 {
+		command := exec.Command("dd", "count=1")
+		command.Stdin = file
+		require.NoError(t, command.Start())
+		waitUntilBlocked(t, command.Process)
+		require.NoError(t, command.Process.Kill())
+		result := make(chan error, 1)
+		go func() { result <- command.Wait() }()
+		harness.WaitUntil(t, "the reader has exited", func() bool { return len(result) > 0 })
+		require.ErrorContains(t, <-result, "killed")
+	}
+	resume()
+	requireOpenText(t, "pixels", file)
 }
 
 func TestPermissionChangeDuringAStallBlocksNoLookup(t *testing.T) {

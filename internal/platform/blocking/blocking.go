@@ -62,3 +62,29 @@ func Run[Value any](ctx context.Context, work func(deliver func(Value, error) bo
 func Call[Value any](ctx context.Context, work func() (Value, error)) (Value, error) {
 	return Run(ctx, func(deliver func(Value, error) bool) { deliver(work()) })
 }
+
+type abandonKey struct{}
+
+// WithAbandonHandler returns a context for a caller that another goroutine can answer for. See [CallInline].
+func WithAbandonHandler(ctx context.Context, onAbandon func(error)) context.Context {
+	return context.WithValue(ctx, abandonKey{}, onAbandon)
+}
+
+// CallInline is [Call], but with a context of [WithAbandonHandler] it saves the goroutine, whose wake-ups cost more than a cached read.
+// If ctx ends during work, another goroutine passes its error to the handler at once, and CallInline returns it after work.
+func CallInline[Value any](ctx context.Context, work func() (Value, error)) (zero Value, _ error) {
+	onAbandon, found := ctx.Value(abandonKey{}).(func(error))
+	if !found || abandonedCount.Load() > 0 || ctx.Err() != nil { // During a stall, the caller must not keep its own resources too.
+		return Call(ctx, work)
+	}
+	stop := context.AfterFunc(ctx, func() {
+		abandonedCount.Add(1)
+		onAbandon(ctx.Err())
+	})
+	value, err := work()
+	if !stop() {
+		abandonedCount.Add(-1)
+		return zero, ctx.Err()
+	}
+	return value, err
+}

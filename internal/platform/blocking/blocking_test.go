@@ -35,3 +35,25 @@ func TestAbandonedCallsLearnOfItAndAreBounded(t *testing.T) {
 		require.Zero(t, abandonedCount.Load())
 	})
 }
+
+func TestOnlyTheFirstStalledInlineCallKeepsItsCaller(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resumed, abandoned, results := make(chan struct{}), make(chan error, 2), make(chan error, 2)
+		for index := range 2 {
+			ctx, cancel := context.WithTimeout(WithAbandonHandler(t.Context(), func(err error) { abandoned <- err }), time.Second)
+			defer cancel()
+			go func() {
+				_, err := CallInline(ctx, func() (int, error) { <-resumed; return 1, nil })
+				results <- err
+			}()
+			time.Sleep(2 * time.Second)
+			require.Equal(t, []int{1, index}, []int{len(abandoned), len(results)})
+		}
+		close(resumed)
+		for _, err := range []error{<-abandoned, <-results, <-results} {
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
+		synctest.Wait()
+		require.Zero(t, abandonedCount.Load())
+	})
+}
