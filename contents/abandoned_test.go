@@ -224,7 +224,11 @@ func TestChangesThatDoNotConflictDoNotRefuseEachOther(t *testing.T) {
 				file, other := f.open(m), f.open(f.observer)
 				f.commit(file, "former bytes", 2)
 				f.commit(other, "other", 6)
-				require.EqualValues(t, 1, m.countRequests(func() { require.NoError(t, jobChanges[name](f.ctx, file)) }))
+				// The commit must take one round trip. A count of requests could include the read of the compactor that follows it.
+				for _, server := range f.Servers() {
+					f.Network.SetLinkDelay(m.host, server.Name, 50*time.Millisecond, 50*time.Millisecond)
+				}
+				require.NoError(t, jobChanges[name](f.withTimeout(150*time.Millisecond), file))
 			})
 		})
 	}

@@ -149,6 +149,9 @@ func (c *commit) attempt() error {
 		// The change could be refused again, but only after another one has applied.
 		if c.attemptDuration, c.fetchCount = time.Since(startedAt), 0; errors.Is(err, syscall.EUCLEAN) {
 			c.recordConflict()
+			if c.needsBackoff = p.view.getVersion() == c.passedTurn && !c.lacksTurns; c.needsBackoff {
+				return errRepeat
+			}
 		}
 		return cmp.Or(c.fetchPage(lifetime, c.getRefreshStart()), errRepeat)
 	case errors.Is(err, syscall.EPERM) && !b.isSynchronous && b.change.Attributes.Fields != 0: // The times of CommitWithTimes were refused.

@@ -1,7 +1,9 @@
 package contents
 
 import (
+	"cmp"
 	"context"
+	"math/rand/v2"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
@@ -15,6 +17,8 @@ const (
 	// A turn lasts for attemptsPerTurn of the refused attempts, within these bounds. The commit ends it earlier.
 	attemptsPerTurn  = 4
 	minTurn, maxTurn = 50 * time.Millisecond, 8 * time.Second
+	// A backoff lasts for up to backoffFactor times the time since the first conflict. Without maxBackoff, the oldest commit would starve.
+	backoffFactor, maxBackoff = 2, time.Second
 )
 
 // contention is what a commit has met of other clients.
@@ -26,6 +30,8 @@ type contention struct {
 	attemptDuration time.Duration
 	// mayRequestTurn allows one request after each conflict.
 	mayRequestTurn bool
+	// needsBackoff is set by a refusal that a turn has not prevented.
+	needsBackoff bool
 	// passedTurn is the turn of this commit, or the last one for which it has waited.
 	passedTurn uint64
 	// lacksTurns is set once the servers have ignored the request of one, as they do before cluster version 4.
@@ -41,6 +47,10 @@ func (c *contention) recordConflict() {
 
 // negotiateTurn precedes the plan for version. It fails with errRepeat after it has requested a turn, or waited for another's.
 func (c *commit) negotiateTurn(ctx context.Context, version uint64) error {
+	if c.needsBackoff {
+		c.needsBackoff = false
+		return cmp.Or(c.waitForBackoff(ctx, maxBackoff), errRepeat)
+	}
 	if version == c.passedTurn {
 		return nil
 	}
@@ -55,16 +65,22 @@ func (c *commit) negotiateTurn(ctx context.Context, version uint64) error {
 		return nil
 	}
 	c.recordConflict()
-	for delay, end := time.Millisecond, time.Now().Add(other); c.getView().getVersion() == version && time.Now().Before(end); delay = min(2*delay, minTurn) {
-		if err := clock.Sleep(ctx, delay); err != nil {
-			return err
-		}
-		if err := c.refresh(ctx, c.getNextTicket()); err != nil {
+	for end := time.Now().Add(other); c.getView().getVersion() == version && time.Now().Before(end); {
+		if err := c.waitForBackoff(ctx, time.Until(end)); err != nil {
 			return err
 		}
 	}
 	c.passedTurn = version
 	return errRepeat
+}
+
+// waitForBackoff refreshes the view after a random delay of up to limit, which grows with the time since the first conflict. So the
+// attempts of many clients spread until few of them meet.
+func (c *commit) waitForBackoff(ctx context.Context, limit time.Duration) error {
+	if err := clock.Sleep(ctx, time.Millisecond+rand.N(min(backoffFactor*time.Since(c.firstConflictAt), maxBackoff, limit)+1)); err != nil {
+		return err
+	}
+	return c.refresh(ctx, c.getNextTicket())
 }
 
 // requestTurn replaces the version by a turn. After a failure, the next attempt meets any lasting error.

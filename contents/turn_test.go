@@ -1,16 +1,15 @@
 package contents_test
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/contents"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 // countRequestsPerWriter has writerCount clients overwrite one range once each, at the same time.
@@ -34,13 +33,10 @@ func (f *fixture) countRequestsPerWriter(writerCount int) uint64 {
 	return requestCount.Load() / uint64(writerCount)
 }
 
-func TestKnownBugRequestsGrowWithTheSquareOfWriters(t *testing.T) {
+func TestRequestsOfEachWriterGrowSlowerThanTheCountOfWriters(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
-		const smallCount, largeCount = 8, 32
-		var violation error
-		if small, large := f.countRequestsPerWriter(smallCount), f.countRequestsPerWriter(largeCount); large > 2*small {
-			violation = fmt.Errorf("each of %d writers sends %d requests, and each of %d sends %d", smallCount, small, largeCount, large)
-		}
-		knownbug.ExpectFailure(t, "many-writers-take-quadratic-time", violation)
+		const smallCount, largeCount = 32, 128
+		small, large := f.countRequestsPerWriter(smallCount), f.countRequestsPerWriter(largeCount)
+		require.LessOrEqual(t, large, 2*small)
 	})
 }

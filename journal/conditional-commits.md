@@ -38,6 +38,7 @@ version. So time decides only who waits, never what applies. A client that ends 
 At first nobody replaced a turn. Beside 15 faster writers of one range, a client 64 ms away then missed a limit of 6 s in 2 of 4 runs, since it never found
 the file without one. When a longer turn replaced a shorter one, a near client missed it instead. So the duration is also at least the time for which the commit has
 waited, and the oldest wins. The slowest of 6,466 commits then took 5 s. The first turns did not advance the change time, so other clients' truncations ignored them.
+Waiters [back off at random](bugs/many-writers-take-quadratic-time.md), since all would otherwise request a turn after each commit.
 
 The tolerance only admits more, so servers before cluster version 4 get the strict condition without it, and no turns. A tester's distant append then starved
 beside three mounts of the former release. So once such servers have ignored the request of a turn, an append whose writer still waits is sent without a condition, as

@@ -22,8 +22,26 @@ Each cell is the range of the runs. Later fixes state their costs in their own e
 At fbeb70bb, which also has the changes to transactions, `rangefs bench --local --rate 0 --duration 10s` on 32 cores gave 15,198 to 16,918 frames/s, against 16,016 to 17,323.
 Each of its three runs was 1 to 7% slower than the one before it, so a small cost is probable. Two costs are clear:
 
-- Random reads take about 1.7 times as long. The probable cause, which no profile has confirmed, is the goroutine on which each read of the storage now runs, so that
-  a [hung storage](storage-errors.md) does not hold its caller.
+- Random reads took about 1.7 times as long. Most of that was the goroutine on which each read of the storage ran, so that
+  a [hung storage](storage-errors.md) does not hold its caller. See below.
 - `sync` takes a third longer into rangefs and about twice as long to a local disk. It makes [more checks](sync.md), and reads the storage in the same way.
 
 Frames through a mount were not timed.
+
+## Reads without a goroutine
+
+Milliseconds for 16,384 random reads of 4 KiB through a mount, in five alternating runs on four cores of a busy machine:
+
+| Variant | Runs |
+|---|---|
+| 65ef5a25 | 907, 568, 616, 755, 553 |
+| A goroutine for each read | 2,289, 1,190, 1,135, 1,174, 1,123 |
+| No goroutine, and so no way to kill the reader | 992, 832, 848, 822, 619 |
+| Chosen: no goroutine, and an early reply | 1,125, 694, 896, 754, 871 |
+
+A direct READ now reads its objects itself. If its context ends meanwhile, another goroutine sends the error to the kernel, which later refuses the worker's own reply. While any
+call is abandoned, reads use goroutines again, so the bound of 1,024 and the workers' buffers are kept. Page faults and `sync` still use one for each read. Why even the third row is slower than the first was not examined.
+
+`RWF_NOWAIT` was rejected on paper: it needs the support of the storage's file system, which NFS and FUSE may lack.
+
+`TestReadersOfStalledStorageCanBeKilled` and `TestCallsOnStalledStorageTimeOut` fail without the early reply.

@@ -10,6 +10,6 @@ These requests made their system calls on the storage in their own goroutine, wh
 - An unlock and a downgrade take effect later. A downgrade cannot be undone, since another mount may have taken the range.
 - At most 1,024 calls outlive their callers, since each keeps a thread. Further ones wait, interruptibly, before they start.
 
-It costs a goroutine for each read of an object, and three for a lock. Not covered: the temporary files for clean pages beyond 256 MiB, and the release of a closed file, for which no program waits.
+It costs three goroutines for a lock, and one for each read of an object, [except in a direct read](../cost-of-version-4.md#reads-without-a-goroutine). Not covered: the temporary files for clean pages beyond 256 MiB, and the release of a closed file, for which no program waits.
 
 Tests: `TestCallsOnStalledStorageTimeOut`, `TestAbandonedCallsLearnOfItAndAreBounded`.
