@@ -178,7 +178,12 @@ func (f *fileSystem) watchInodeLock(change *resize) {
 		if err != nil {
 			time.Sleep(maxReplyDelay)
 		}
-		if err == nil || errors.Is(err, os.ErrPermission) { // An unprivileged mount cannot reach a covered mount point.
+		isCovered := errors.Is(err, os.ErrPermission) // An unprivileged mount cannot reach a covered mount point.
+		if isCovered {
+			// The kernel locks the parent of an entry before it finds that this is no directory.
+			f.loop.expireEntry(nameKey{parentID: file.number, name: "lock"})
+		}
+		if err == nil || isCovered {
 			if change.isOvertaken.Load() {
 				f.raiseSizeBesideRead(file.number, file.sizeLimit.getNewestSize())
 			}

@@ -19,3 +19,14 @@ A `stat`, a read and a poll [drop the pages of a former version](../mount-page-c
 ## Test
 
 `TestStoreAfterOtherOverwriteIsComplete`. `TestKnownBugStoreOfFormerValueIsLost` has what remains: a store within the second before the poll, without a lock or a `stat`.
+
+## Why no mount can fix the rest
+
+Take a page with `1999`, which another mount has changed to `2000`. One program stores `1998`, and another only the last byte, `8`. The file must end as `1998` and as `2008`.
+
+- The kernel reports neither store. In `fs/fuse/file.c`, `fuse_page_mkwrite` only updates the kernel's own times, locks the page and waits for its write-back. Both programs then cause the same
+  write-back of the same bytes. So no rule of merging suits both, and an error would fail the second, which is a correct program.
+- So the page must be gone before the other mount's commit returns. A cached page can be stored to without a request, and only the mount's process can drop it. While that is paused or cut off, a
+  lease that expires changes nothing. The writer would have to wait without a bound, which [the guarantees](../../docs/guarantees.md) exclude.
+
+Waiting only for mounts that respond would narrow the bug. It needs a channel from the servers to the mounts, or a delay of a poll interval in each commit to a mapped file, and was not built.

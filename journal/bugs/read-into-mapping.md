@@ -58,3 +58,10 @@ A further attempt gave an invisible caller a cached handle only if it opens for 
 | Cached handles for those files | Lost none | 88 of 108 |
 
 It was discarded: plain reads of a log would return wrong bytes, and the `mmap` of a writable or an earlier descriptor would still drop the pages.
+
+## What the kernel leaves
+
+- `fuse_file_mmap` calls `invalidate_inode_pages2` for every handle with `FOPEN_DIRECT_IO`, before it looks at the kind of mapping. No flag of the handle or the connection skips that, except passthrough and DAX, which take the pages from the mount.
+- The only request is the write-back of `fuse_launder_folio`. That function returns only a failure to queue the request, so no reply keeps the page.
+- So the mount can only refuse the READ, with `EINTR`. A pinned page may also have changed bytes, and the READ names neither its buffer nor the time of its pinning. Every write-back of any file would then have to fail the next invisible READ
+  of each handle, and a read beside a program that keeps mapping would never end. That was not built.

@@ -46,10 +46,14 @@ or until FORGET. What differs is what the waiting request does:
 | The READ of a page after such a success | It holds a page for which the starved caller may wait | 2 s, and then fails |
 
 Failing every such GETATTR would have broken `fchmod` followed by `fsetxattr` beside an appender, in programs that map nothing. A reply with the former size would
-be a stale `stat`. A reply that the kernel does not store would still lose stores to the last page. An unprivileged mount whose mount point is covered cannot reach
-the lock, and keeps the bound.
+be a stale `stat`. A reply that the kernel does not store would still lose stores to the last page.
 
 `TestLockKeepsSizeBesideStarvedInvisibleTruncation`, `TestInvisibleSetxattrOfMappedFileLosesNoStore`. The refusal of a READ has no test.
 
-For that unprivileged mount, a descriptor of its root would reach the lock. But it keeps `umount` from succeeding, and cannot be opened once the mount point is covered. Without the bound, each lock of the file would wait until the next write.
-Neither was built, and the case has no test: it needs a `/dev/fuse` that every user may open.
+## The fix for a covered mount point
+
+An unprivileged mount cannot open an inode once its mount point is covered, so it kept the bound. A descriptor of its root would keep `umount` from succeeding.
+But `fuse_reverse_inval_entry` locks the parent that a notification names before it checks that this is a directory. So the mount now expires an entry "in" the file, which
+waits for the lock and then fails with `ENOTDIR`. No interface promises that order. So other mounts keep their path, and this one still waits its 2 s first.
+
+`TestLockKeepsSizeBesideStarvedTruncationInCoveredUnprivilegedMount` failed 3 of 4 runs without the fix. Its mount runs as root, with a seccomp filter that refuses `fsopen` as the kernel does for other users.

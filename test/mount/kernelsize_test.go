@@ -161,17 +161,43 @@ func runOnProcessor(t *testing.T, arguments ...string) func() error {
 
 func TestLockKeepsSizeBesideStarvedTruncation(t *testing.T) {
 	f := startSerialFixture(t)
-	require.NoError(t, checkSizeBesideStarvedTruncation(t, f, f.mount()))
+	require.NoError(t, checkSizeBesideStarvedTruncation(t, f, f.mount().Path("file")))
 }
 
 func TestLockKeepsSizeBesideStarvedInvisibleTruncation(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startSerialFixture(t)
-	require.NoError(t, checkSizeBesideStarvedTruncation(t, f, f.mountInPIDNamespace()))
+	require.NoError(t, checkSizeBesideStarvedTruncation(t, f, f.mountInPIDNamespace().Path("file")))
 }
 
-func checkSizeBesideStarvedTruncation(t *testing.T, f fixture, m *harness.Mount) error {
-	file, otherPath := openFile(t, m.Path("file"), os.O_CREATE|os.O_RDWR), f.mount().Path("file")
+// Like a mount of another user than root, this one may not mount its connection again.
+func TestLockKeepsSizeBesideStarvedTruncationInCoveredUnprivilegedMount(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startSerialFixture(t)
+	denyFsopen(t)
+	m := f.mountInPIDNamespace()
+	root := openFile(t, m.Directory, unix.O_PATH)
+	require.NoError(t, unix.Mount("tmpfs", m.Directory, "tmpfs", 0, ""))
+	t.Cleanup(func() { assert.NoError(t, unix.Unmount(m.Directory, unix.MNT_DETACH)) })
+	require.NoError(t, checkSizeBesideStarvedTruncation(t, f, fmt.Sprintf("/proc/%d/fd/%d/file", os.Getpid(), root.Fd())))
+}
+
+// denyFsopen makes fsopen(2) fail with EPERM in the processes that the goroutine of t starts. Its thread ends with the test.
+func denyFsopen(t *testing.T) {
+	runtime.LockOSThread()
+	filter := []unix.SockFilter{
+		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS}, // The number of the system call.
+		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: unix.SYS_FSOPEN, Jf: 1},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ERRNO | uint32(unix.EPERM)},
+		{Code: unix.BPF_RET | unix.BPF_K, K: unix.SECCOMP_RET_ALLOW},
+	}
+	program := unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
+	_, _, errno := unix.Syscall(unix.SYS_SECCOMP, unix.SECCOMP_SET_MODE_FILTER, 0, uintptr(unsafe.Pointer(&program)))
+	require.Zero(t, errno)
+}
+
+func checkSizeBesideStarvedTruncation(t *testing.T, f fixture, path string) error {
+	file, otherPath := openFile(t, path, os.O_CREATE|os.O_RDWR), f.mount().Path("file")
 	result := make(chan error, 1)
 	command := newCommandOnProcessor(t, "chrt", "--idle", "0", "perl", "-e", `$| = 1; open(F, "+<", $ARGV[0]); print "\n"; <STDIN>; truncate(F, 1) or die`, file.Name())
 	input, inputError := command.StdinPipe()
