@@ -159,11 +159,7 @@ func (p *Planner) planExtentChange(view LocalView) syscall.Errno {
 	return 0
 }
 
-// maxScannedExtents bounds the scan of reusesObject, which delays every commit of the partition.
-const maxScannedExtents = 256
-
-// reusesObject reports whether change names an object that the file already has, whose count of extents it would corrupt. An object
-// with one extent has no row, so it finds that only among the first maxScannedExtents.
+// reusesObject reports whether change names an object that the file already has, whose count of extents it would corrupt.
 func (t *Tables) reusesObject(number uint64, contents *fileContents, change *pb.ExtentChange) bool {
 	if contents.extentCount == 0 || len(change.Extents) == 0 {
 		return false
@@ -174,13 +170,16 @@ func (t *Tables) reusesObject(number uint64, contents *fileContents, change *pb.
 			objectIDs = append(objectIDs, extent.ObjectId)
 		}
 	}
+	if t.hasObjectIndex(number) {
+		return slices.ContainsFunc(objectIDs, func(objectID uint64) bool {
+			key := encodePair(number, objectID)
+			return t.getValue(tableExtentCounts, key[:]) != nil
+		})
+	}
 	slices.Sort(objectIDs)
-	scannedCount := 0
 	for extent := range t.listStoredExtents(number, 0, math.MaxUint64) {
 		if _, found := slices.BinarySearch(objectIDs, extent.ObjectID); found {
 			return true
-		} else if scannedCount++; scannedCount == maxScannedExtents {
-			return slices.ContainsFunc(objectIDs, func(objectID uint64) bool { return t.getExtentCount(number, objectID) > 1 })
 		}
 	}
 	return false

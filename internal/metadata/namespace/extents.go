@@ -19,6 +19,10 @@ import (
 //	object id: 8 | length: uvarint | object offset: uvarint | bytes of the object after the extent: uvarint
 //
 // An object that several extents name has a row with their count. Most objects have one extent, and no such row.
+// A file that has had more than maxScannedExtents has an object index: a row for every object, and one under its bare number.
+
+// maxScannedExtents bounds the scan of reusesObject, which delays every commit of the partition.
+const maxScannedExtents = 256
 
 // nominalExtentSize is what one more extent is assumed to add at the memory limit.
 const nominalExtentSize = 2*numberSize + 16
@@ -123,12 +127,38 @@ func (t *Tables) changeExtents(step *pb.Step) {
 		editor.insertExtent(extent)
 	}
 	editor.storeExtentCounts()
+	if editor.header.extentCount == 0 {
+		t.deleteObjectIndex(step.Inode)
+	} else if editor.header.extentCount > maxScannedExtents && t.version >= pb.CommandVersion_COMMAND_VERSION_4 && !t.hasObjectIndex(step.Inode) {
+		t.buildObjectIndex(step.Inode)
+	}
 	t.putValue(step.Inode, valueLayout, nil, editor.header.encode())
+}
+
+func (t *Tables) hasObjectIndex(number uint64) bool {
+	key := encodeNumber(number)
+	return t.getValue(tableExtentCounts, key[:]) != nil
+}
+
+func (t *Tables) buildObjectIndex(number uint64) {
+	key, editor := encodeNumber(number), extentEditor{tables: t, number: number, extentCounts: map[uint64]uint64{}}
+	t.putRow(tableExtentCounts, key[:], []byte{0})
+	for extent := range t.listStoredExtents(number, 0, math.MaxUint64) {
+		editor.extentCounts[extent.ObjectID]++
+	}
+	editor.storeExtentCounts()
+}
+
+// deleteObjectIndex takes a file that loses all its extents, and with them the rows of its objects.
+func (t *Tables) deleteObjectIndex(number uint64) {
+	key := encodeNumber(number)
+	t.deleteRow(tableExtentCounts, key[:])
 }
 
 // deleteExtents removes all extents of an inode, and returns their count.
 func (t *Tables) deleteExtents(number uint64) int {
 	editor := extentEditor{tables: t, number: number, extentCounts: map[uint64]uint64{}}
+	t.deleteObjectIndex(number)
 	defer editor.storeExtentCounts()
 	return editor.removeRange(0, math.MaxUint64)
 }
@@ -172,9 +202,10 @@ func (e *extentEditor) insertExtent(extent inode.Extent) {
 
 // storeExtentCounts also queues the objects that have lost their last extent.
 func (e *extentEditor) storeExtentCounts() {
+	hasIndex := e.tables.hasObjectIndex(e.number)
 	for _, objectID := range slices.Sorted(maps.Keys(e.extentCounts)) {
 		key, count := encodePair(e.number, objectID), e.extentCounts[objectID]
-		if count > 1 {
+		if count > 1 || count == 1 && hasIndex {
 			e.tables.putRow(tableExtentCounts, key[:], binary.AppendUvarint(nil, count))
 		} else {
 			e.tables.deleteRow(tableExtentCounts, key[:])

@@ -85,6 +85,9 @@ func (t *Tables) iterateRecords(yield func(record) bool) {
 		{tableExtents, recordExtent}, {tableExtentCounts, recordExtentCount}, {tableQuotas, recordQuota},
 	} {
 		for cursor.Seek(t.trees[table.index], nil); cursor.Valid(); cursor.Next() {
+			if table.index == tableExtentCounts && cursor.Value()[0] <= 1 {
+				continue // The next change of the file builds its object index again.
+			}
 			if key := cursor.Key(); !yield(record{table.kind, decodeNumber(key), key[numberSize:], cursor.Value()}) {
 				return
 			}

@@ -24,7 +24,7 @@ const (
 	tableRetained            // number -> id of the client that has the unlinked inode open
 	tableDeleted             // number -> nothing; the layout stays in tableValues
 	tableExtents             // see extents.go
-	tableExtentCounts        // number, object id -> count of its extents, if above 1
+	tableExtentCounts        // number, object id -> count of its extents, if above 1 or in an object index; see extents.go
 	tableRemoved             // number -> inode.Attributes; see removed.go
 	tableRemovalOrder        // removal epoch, number -> nothing
 	tableGarbage             // number, object id -> nothing; the objects that have lost their last extent

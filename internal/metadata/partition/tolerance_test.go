@@ -11,7 +11,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 func TestToleranceAdmitsAFormerVersionOnlyWithoutAConflict(t *testing.T) {
@@ -90,15 +89,19 @@ func TestChangeThatReusesAnObjectIsRefused(t *testing.T) {
 	require.NoError(t, f.partition.tables.VerifyExtents(number))
 }
 
-func TestKnownBugReuseOfAnObjectInALargeFileCorruptsItsCount(t *testing.T) {
+func TestChangeThatReusesAnObjectOfALargeFileIsRefused(t *testing.T) {
+	const extentCount = 300
 	f := newFixture(t, 100, 0)
 	number := f.createFile("file", nil)
-	for index := range uint64(300) {
-		require.Zero(t, f.writeObject(number, 10+index, 1, 2+index))
+	for range 2 {
+		for index := range uint64(extentCount) {
+			require.Zero(t, f.writeObject(number, 2*index, 2, 1+index))
+		}
+		require.Zero(t, f.writeObject(number, 2*extentCount-1, 1, 1+extentCount), "it trims an extent")
+		for index := range uint64(extentCount + 1) {
+			require.Equal(t, syscall.EINVAL, f.writeObject(number, 1000, 1, 1+index), "object %d", 1+index)
+		}
+		require.NoError(t, f.partition.tables.VerifyExtents(number))
+		require.Zero(t, f.setAttributes(number, &pb.AttributeChange{Fields: uint32(pb.AttributeField_ATTRIBUTE_FIELD_SIZE)}))
 	}
-	var violation error
-	if f.writeObject(number, 1000, 1, 300) == 0 {
-		violation = f.partition.tables.VerifyExtents(number)
-	}
-	knownbug.RequireFailure(t, "reused-object-corrupts-count", violation)
 }
