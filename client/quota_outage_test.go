@@ -12,7 +12,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -104,8 +103,9 @@ func TestQuotaRefusesNothingThatALostPartitionHasMadeSpaceFor(t *testing.T) {
 		require.NoError(t, u.Truncate(f.ctx, "show/shot/lost/large", 551)) // Its round of reports delays the next one.
 		time.Sleep(300 * time.Millisecond)
 		require.NoError(t, u.Truncate(f.ctx, "show/shot/lost/large", 0))
+		f.check(u.Create(f.ctx, "show/own", 0o644))
 		isolateMajority()
-		f.createSized(u, "show/own", 1000)
+		f.requireSuccessAfterOutage(func() error { return u.Truncate(f.ctx, "show/own", 1000) })
 	})
 }
 
@@ -144,7 +144,7 @@ func TestAuditNoticesAStaleRoute(t *testing.T) {
 	})
 }
 
-func TestKnownBugQuotaStaysReachedWhileItsPartitionIsLost(t *testing.T) {
+func TestReachedQuotaRefusesNothingThatALostPartitionHasMadeSpaceFor(t *testing.T) {
 	runWithLostPartition(t, func(t *testing.T, f *fixture, u user, healthy [2]uint64, lost uint64, isolateMajority func()) {
 		f.moveDirectory(u, healthy[0], "show")
 		f.moveDirectory(u, lost, "show/lost")
@@ -156,10 +156,52 @@ func TestKnownBugQuotaStaysReachedWhileItsPartitionIsLost(t *testing.T) {
 		time.Sleep(300 * time.Millisecond)
 		require.NoError(t, u.Truncate(f.ctx, "show/lost/large", 0))
 		isolateMajority()
-		_, err := u.Create(f.ctx, "show/new", 0o644)
-		if err != nil {
-			require.ErrorIs(t, err, syscall.EDQUOT)
+		f.requireSuccessAfterOutage(func() error { return getError(u.Create(f.ctx, "show/new", 0o644)) })
+	})
+}
+
+// requireSuccessAfterOutage takes a call that may wait for a lost partition, which returns after 20 s.
+func (f *fixture) requireSuccessAfterOutage(call func() error) {
+	defer time.AfterFunc(20*time.Second, f.Network.HealAll).Stop()
+	require.NoError(f.t, call())
+}
+
+// The calls that wait for the lost partition must delay neither the calls that add nothing nor another quota's audit.
+func TestQuotaAdmitsNothingBeyondItsLimitWhileItsPartitionIsLost(t *testing.T) {
+	runWithLostPartition(t, func(t *testing.T, f *fixture, u user, healthy [2]uint64, lost uint64, isolateMajority func()) {
+		f.moveDirectory(u, healthy[0], "top")
+		for _, name := range []string{"top/show", "top/other"} {
+			for f.getPartition(f.check(u.Mkdir(f.ctx, name, 0o777)).Inode).Id != f.getPartition(healthy[0]).Id {
+				require.NoError(t, u.Rmdir(f.ctx, name))
+			}
 		}
-		knownbug.ExpectFailure(t, "quota-stays-reached-in-outage", err)
+		f.moveDirectory(u, healthy[1], "top/show/shot")
+		f.moveDirectory(u, lost, "top/show/lost")
+		f.createRemoteDirectory(u, "top/other/empty")
+		f.createSized(u, "top/other/large", 1000)
+		f.createSized(u, "top/show/own", 1000)
+		f.createSized(u, "top/show/lost/large", 1000)
+		time.Sleep(usageDelay)
+		isolateMajority()
+		for _, name := range []string{"top/show", "top/other"} {
+			require.NoError(t, u.SetQuota(f.ctx, name, client.Quota{MaxBytes: 1000}))
+		}
+		f.createSized(u, "top/show/shot/first", 0) // An idle directory learns of a limit from the reply to its report.
+		time.Sleep(usageDelay)
+		results := make(chan error)
+		for _, name := range []string{"top/show/new", "top/show/shot/new"} {
+			go func() { results <- getError(u.Create(f.ctx, name, 0o644)) }()
+		}
+		time.Sleep(5 * time.Second)
+		require.Less(t, measure(func() {
+			require.NoError(t, u.Truncate(f.ctx, "top/show/own", 999))
+			require.NoError(t, u.Unlink(f.ctx, "top/show/shot/first"))
+		}), time.Second)
+		require.ErrorIs(t, getError(u.Create(f.ctx, "top/other/new", 0o644)), syscall.EDQUOT)
+		for range 2 {
+			require.ErrorIs(t, <-results, client.ErrUnavailable)
+		}
+		f.Network.HealAll()
+		require.ErrorIs(t, getError(u.Create(f.ctx, "top/show/shot/new", 0o644)), syscall.EDQUOT)
 	})
 }

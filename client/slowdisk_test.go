@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -118,4 +119,26 @@ func TestQuotaHoldsAfterARemovalOnSlowDisks(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The report of the removal times out and is repeated, so an audit fails or subtracts it twice.
+func TestQuotaAdmitsNothingBeyondItsLimitBesideVerySlowDisks(t *testing.T) {
+	runWithLostPartition(t, func(t *testing.T, f *fixture, u user, healthy [2]uint64, slow uint64, _ func()) {
+		f.moveDirectory(u, healthy[0], "show")
+		f.moveDirectory(u, slow, "show/sequence")
+		f.moveDirectory(u, healthy[1], "show/sequence/shot")
+		f.createSized(u, "show/sequence/shot/first", 1000)
+		f.createSized(u, "show/sequence/shot/second", 1000)
+		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 3000}))
+		time.Sleep(usageDelay)
+		for _, server := range f.Servers() {
+			if slices.ContainsFunc(f.getPartition(slow).Replicas[:2], func(replica *pb.ReplicaInfo) bool { return replica.ServerName == server.Name }) {
+				server.Disk.SetSyncLatency(5 * time.Second)
+				defer server.Disk.SetSyncLatency(0)
+			}
+		}
+		require.NoError(t, u.Unlink(f.ctx, "show/sequence/shot/first"))
+		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 1000}))
+		require.Error(t, getError(u.Create(f.ctx, "show/excess", 0o644)))
+	})
 }

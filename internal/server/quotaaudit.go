@@ -82,14 +82,39 @@ func (r *replica) auditQuotas(now time.Duration) {
 		if !r.commitInTerm(term, work) || len(work.StartedAudits) == 0 {
 			return
 		}
-		result := &pb.UsageSettlement{FinishedAudits: work.StartedAudits}
-		if err := r.collectReleases(ctx, work.StartedAudits); err != nil {
-			r.server.node.Logger.Warn("cannot confirm the usage of quotas", "partition", r.group.ID(), "error", err)
-			result = &pb.UsageSettlement{FailedAudits: work.StartedAudits}
-		}
-		r.commitInTerm(term, result) // After a failure the audits are still due.
+		r.commitInTerm(term, r.runAudits(ctx, work.StartedAudits)) // After a failure the audits are still due.
 		auditor.lastReview = r.server.clock.Now()
 	})
+}
+
+// runAudits repeats audits that have failed together one by one, since a lost partition need not be in all their trees.
+func (r *replica) runAudits(ctx context.Context, directories []uint64) *pb.UsageSettlement {
+	err := r.collectReleases(ctx, directories)
+	if err == nil {
+		return &pb.UsageSettlement{FinishedAudits: directories}
+	}
+	r.server.node.Logger.Warn("cannot confirm the usage of quotas", "partition", r.group.ID(), "error", err)
+	if len(directories) == 1 {
+		return &pb.UsageSettlement{FailedAudits: directories}
+	}
+	var group errgroup.Group
+	group.SetLimit(usageCallConcurrency)
+	errs, result := make([]error, len(directories)), new(pb.UsageSettlement)
+	for index := range directories {
+		group.Go(func() error {
+			errs[index] = r.collectReleases(ctx, directories[index:][:1])
+			return nil
+		})
+	}
+	_ = group.Wait() // Each audit has its result.
+	for index, directory := range directories {
+		if errs[index] == nil {
+			result.FinishedAudits = append(result.FinishedAudits, directory)
+		} else {
+			result.FailedAudits = append(result.FailedAudits, directory)
+		}
+	}
+	return result
 }
 
 // findQuotaFlags waits a little for an audit that decides them, since the sender asks again only in its next round.

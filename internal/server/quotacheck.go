@@ -25,6 +25,8 @@ const (
 
 	// maxRunningChecks bounds the checks of one partition. Further ones stay demanded.
 	maxRunningChecks = 256
+	// checkTimeout ends a check that waits for the audit of a tree with a lost partition, so that others can run.
+	checkTimeout = 2 * flushTimeout
 	// maxCheckedAncestors ends a check in a cycle of parent pointers, which a recovery can leave.
 	maxCheckedAncestors = (inode.MaxPathLength + 1) / 2
 )
@@ -74,7 +76,7 @@ func (r *replica) checkQuotas() {
 	}
 }
 
-// runQuotaCheck keeps the stored flags if a partition above is unavailable. After any other failure the check is still demanded.
+// runQuotaCheck stores nothing after a failure, since the stored flags may lack a removal. The mutations keep waiting.
 func (r *replica) runQuotaCheck(ctx context.Context, term, directory uint64) {
 	// The empty entry raises the applied index above the arrival index of each mutation that waits.
 	if !r.commitInTerm(term, new(pb.UsageSettlement)) {
@@ -87,19 +89,19 @@ func (r *replica) runQuotaCheck(ctx context.Context, term, directory uint64) {
 		return
 	}
 	var owned namespace.Range
-	var result, current *pb.QuotaFlags
+	var result *pb.QuotaFlags
 	var first uint64
 	r.Inspect(func(state *partition.Partition) {
 		owned = state.GetRange()
-		result, first = state.GetTables().StartQuotaCheck(owned, directory)
+		first = state.GetTables().FindCheckStart(owned, directory)
 	})
 	if err == nil {
-		current, err = r.fileSystem.askAncestors(ctx, owned, directory, first)
+		result, err = r.fileSystem.askAncestors(ctx, owned, directory, first)
 	}
-	if err == nil {
-		result = current
-	} else {
+	if err != nil {
 		r.server.node.Logger.Warn("cannot check the quotas above a directory", "partition", r.group.ID(), "directory", directory, "error", err)
+		r.Inspect(func(state *partition.Partition) { state.GetTables().DropCheckDemand(directory) })
+		return
 	}
 	result.CheckedIndex = checkedIndex
 	r.commitInTerm(term, &pb.UsageSettlement{QuotaFlags: []*pb.QuotaFlags{result}})
@@ -107,6 +109,8 @@ func (r *replica) runQuotaCheck(ctx context.Context, term, directory uint64) {
 
 // askAncestors returns the state of directory by the answers of the partitions from that of first upward.
 func (f *fileSystem) askAncestors(ctx context.Context, owned namespace.Range, directory, first uint64) (*pb.QuotaFlags, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
 	result := &pb.QuotaFlags{Directory: directory}
 	for next, count := first, 0; next != 0 && result.Flags&flagBytesReached == 0 && count < maxCheckedAncestors; count++ {
 		response, err := f.requestCheck(ctx, owned.Start, next)

@@ -87,7 +87,7 @@ func (t *Tables) listAncestors(directory uint64) iter.Seq[uint64] {
 	}
 }
 
-// findOwnFlags is FindQuotaFlags for the quota of one directory.
+// findOwnFlags returns the flags of the limits of one directory that growth is certain to exceed. See confirmReachedFlags.
 func (t *Tables) findOwnFlags(directory uint64, growth Growth) (flags uint32, awaitsAudit bool) {
 	quota := t.getQuota(directory)
 	if quota == (Usage{}) {
@@ -102,13 +102,19 @@ func (t *Tables) findOwnFlags(directory uint64, growth Growth) (flags uint32, aw
 
 // FindQuotaFlags returns the pb.QuotaFlag bits of the limits that are reached at a directory and its ancestors, by the last audits
 // and replies. awaitsAudit reports that a further limit seems to be reached, and that the leader is going to find out.
+// From version 4 on, the flags only make a mutation wait for a check, so the totals suffice.
 func (t *Tables) FindQuotaFlags(directory uint64) (flags uint32, awaitsAudit bool) {
 	if !t.HasQuotas() {
 		return 0, false
 	}
 	for ancestor := range t.listAncestors(directory) {
-		ownFlags, isUncertain := t.findOwnFlags(ancestor, MinGrowth)
-		flags, awaitsAudit = flags|ownFlags|t.getQuotaState(ancestor).flags&^flagHasByteLimit, awaitsAudit || isUncertain
+		flags |= t.getQuotaState(ancestor).flags &^ flagHasByteLimit
+		if t.version < pb.CommandVersion_COMMAND_VERSION_4 {
+			ownFlags, isUncertain := t.findOwnFlags(ancestor, MinGrowth)
+			flags, awaitsAudit = flags|ownFlags, awaitsAudit || isUncertain
+		} else if quota := t.getQuota(ancestor); quota != (Usage{}) {
+			flags |= findReachedFlags(quota, t.GetUsage(ancestor), MinGrowth.Usage)
+		}
 	}
 	return flags, awaitsAudit
 }

@@ -30,10 +30,8 @@ type quotaAudit struct {
 const (
 	// auditHasRelease means that a decrease has arrived since the start of the latest audit.
 	auditHasRelease = 1 << iota
-	// auditIsInconclusive means that the last audit has met a decrease or has failed, so a mutation does not wait for another.
+	// auditIsInconclusive means that the last audit has met a decrease or has failed. Below version 4, a mutation then does not wait for another.
 	auditIsInconclusive
-	// auditHasFailed means that the last audit has failed, and has kept the former bound. It is set from version 4 on.
-	auditHasFailed
 )
 
 func decodeAudit(encoded []byte) (audit quotaAudit) {
@@ -71,12 +69,12 @@ func (t *Tables) confirmReachedFlags(directory uint64, quota Usage, growth Growt
 	// An audit from before the request may lack a removal that its caller has seen.
 	if isOutdated := audit.confirmedIndex <= growth.arrivalIndex; isOutdated && t.version < pb.CommandVersion_COMMAND_VERSION_4 {
 		growth.Usage = growth.limitTo(MinGrowth.Usage)
-	} else if isOutdated && (audit.flags&auditHasFailed == 0 || findReachedFlags(quota, audit.confirmed, growth.Usage) != 0) {
+	} else if isOutdated {
 		t.auditDemands.Store(directory, nil)
 		return 0, true
 	}
 	confirmedFlags = findReachedFlags(quota, audit.confirmed, growth.Usage)
-	if awaitsAudit = confirmedFlags != flags && audit.flags&auditIsInconclusive == 0; awaitsAudit {
+	if awaitsAudit = confirmedFlags != flags && (audit.flags&auditIsInconclusive == 0 || t.version >= pb.CommandVersion_COMMAND_VERSION_4); awaitsAudit {
 		t.auditDemands.Store(directory, nil)
 	}
 	return confirmedFlags, awaitsAudit
@@ -104,9 +102,7 @@ func (t *Tables) settleAudits(settlement *pb.UsageSettlement, entryIndex uint64)
 	}
 	for _, directory := range settlement.FailedAudits {
 		audit, _ := t.getAudit(directory)
-		if audit.flags |= auditIsInconclusive; t.version >= pb.CommandVersion_COMMAND_VERSION_4 {
-			audit.flags, audit.confirmedIndex = audit.flags|auditHasFailed, audit.startIndex
-		}
+		audit.flags |= auditIsInconclusive
 		t.putAudit(directory, audit)
 		t.auditDemands.Delete(directory)
 	}

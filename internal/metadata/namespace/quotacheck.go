@@ -60,17 +60,15 @@ func (t *Tables) checkQuotaState(directory uint64, growth Growth) (isRefused, aw
 // ListCheckDemands returns the directories whose checks mutations wait for.
 func (t *Tables) ListCheckDemands() []uint64 { return listDemands(&t.checkDemands) }
 
-// StartQuotaCheck returns the state that directory keeps if its check fails, and the directory that the check asks about first, or zero.
-func (t *Tables) StartQuotaCheck(owned Range, directory uint64) (stored *pb.QuotaFlags, first uint64) {
-	state := t.getQuotaState(directory)
-	// A limit of zero may come from BuildByteLimits. A confirmed one has flagBytesReached, which stays.
-	if state.byteLimit == 0 {
-		state.flags &^= flagHasByteLimit
+// DropCheckDemand follows a failed check. A mutation that still waits demands the next one.
+func (t *Tables) DropCheckDemand(directory uint64) { t.checkDemands.Delete(directory) }
+
+// FindCheckStart returns the directory that a check of directory asks about first, or zero.
+func (t *Tables) FindCheckStart(owned Range, directory uint64) uint64 {
+	if first := t.buildReport(owned, directory, 0).directory; !owned.Contains(first) {
+		return first
 	}
-	if first = t.buildReport(owned, directory, 0).directory; owned.Contains(first) {
-		first = 0
-	}
-	return &pb.QuotaFlags{Directory: directory, Flags: state.flags, ByteLimit: state.byteLimit}, first
+	return 0
 }
 
 // CheckResult is the answer of one partition to a check.

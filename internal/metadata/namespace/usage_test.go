@@ -130,25 +130,3 @@ func TestRecountRepairsAChargeInAnotherDirectory(t *testing.T) {
 	require.Equal(t, []Usage{{}, {10, 1}}, []Usage{tables.GetUsage(unrelated), tables.GetUsage(inode.Root)})
 	require.NoError(t, tables.VerifyAccounting())
 }
-
-func TestFailedCheckDropsOnlyThePlaceholderOfAByteLimit(t *testing.T) {
-	const directory = 200
-	tables, owned := newTablesWithExtents(t), Range{inode.Root, 100}
-	tables.version = pb.CommandVersion_COMMAND_VERSION_4
-	tables.replaceUsage(directory, Usage{}, Usage{Bytes: 10}, Usage{}, Reach{})
-	isRefusedAfterFailedCheck := func(states []*pb.QuotaFlags) bool {
-		growth := Growth{Usage{Bytes: 10}, 1}
-		tables.ApplyUsageSettlement(owned, &pb.UsageSettlement{QuotaFlags: states}, 1)
-		_, awaitsCheck := tables.checkQuotaState(directory, growth)
-		require.True(t, awaitsCheck)
-		result, _ := tables.StartQuotaCheck(owned, directory)
-		result.CheckedIndex = 2
-		tables.ApplyUsageSettlement(owned, &pb.UsageSettlement{QuotaFlags: []*pb.QuotaFlags{result}}, 3)
-		isRefused, awaitsCheck := tables.checkQuotaState(directory, growth)
-		require.False(t, awaitsCheck)
-		return isRefused
-	}
-	require.False(t, isRefusedAfterFailedCheck(tables.BuildByteLimits([]uint64{directory})))
-	require.True(t, isRefusedAfterFailedCheck([]*pb.QuotaFlags{{Directory: directory, Flags: flagHasByteLimit, ByteLimit: 15}}))
-	require.True(t, isRefusedAfterFailedCheck([]*pb.QuotaFlags{{Directory: directory, Flags: flagHasByteLimit | flagBytesReached}}))
-}
