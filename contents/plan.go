@@ -79,10 +79,6 @@ func (c *commit) planChange(ctx context.Context, current conditions) (*plan, err
 	// The other plans depend on the whole version.
 	if err == nil && !current.isLocked && b.kind != kindMerge && b.expectedChangeCount == nil && c.unresolvedVersion == nil {
 		err = c.addTolerance(p, current.isContended)
-		// Such servers ignore the tolerance too, so the append could starve. It replaces no byte, and its writers still wait.
-		if c.lacksTurns && b.kind == kindAppend && len(current.departures) == 0 {
-			p.change.ExpectedVersion = nil
-		}
 	}
 	return p, err
 }
