@@ -104,6 +104,23 @@ func (f *fileSystem) needsLookupForACL(nodeID uint64) bool {
 	return !found || directory.ACLID != 0
 }
 
+// checkIgnoredACL fails the GETATTR of access(2) or chdir(2) with EACCES if an ACL that the kernel ignores denies the call.
+func (f *fileSystem) checkIgnoredACL(c call, number uint64, attributes *nodeAttributes) error {
+	if f.hasACLs || attributes.ACLID == 0 {
+		return nil
+	}
+	current, _ := c.readSystemCall()
+	required := current.getTestedPermission()
+	if required == 0 {
+		return nil
+	}
+	err := c.checkPermission(number, attributes, required)
+	if p := c.thread.plan; err != nil && attributes.IsDirectory() && (p == nil || p.check != checkResult || p.mayBeMisplaced) {
+		return c.checkPermission(number, attributes, inode.PermissionExecute) // The path may only lead through it.
+	}
+	return err
+}
+
 // getKernelMode returns the mode for a reply. The kernel opens a special file without a request, so if it ignores
 // ACLs, such a file with an ACL is left to its owner.
 func (f *fileSystem) getKernelMode(attributes *nodeAttributes) uint32 {

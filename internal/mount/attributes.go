@@ -205,6 +205,9 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		if err == nil && (attributes.Type() == inode.TypeFIFO || attributes.Type() == inode.TypeSocket) { // Their use sends no other request.
 			err = f.checkContentsNode(c)
 		}
+		if err == nil {
+			err = f.checkIgnoredACL(c, in.NodeId, &attributes)
+		}
 		if err != nil {
 			return err
 		}
@@ -223,10 +226,10 @@ func (f *fileSystem) GetAttr(interrupt <-chan struct{}, in *fuse.GetAttrIn, out 
 		}
 		c.recordResult(in.NodeId, &attributes)
 		linkCount := attributes.LinkCount
-		if f.protectLinkCount(c, in, &attributes); attributes.LinkCount == linkCount && linkCount > 0 && !c.thread.isPending {
+		f.protectLinkCount(c, in, &attributes)
+		if f.fillAttributes(&out.Attr, c.nodeID, &attributes); attributes.LinkCount == linkCount && linkCount > 0 && !c.thread.isPending {
 			out.SetTimeout(f.getAttributeTimeout(c.nodeID))
 		}
-		f.fillAttributes(&out.Attr, c.nodeID, &attributes)
 		if file := f.files.find(in.NodeId); file != nil {
 			file.kernelSizes.recordObserver(c.threadID)
 		}

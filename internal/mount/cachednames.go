@@ -225,7 +225,7 @@ func (f *fileSystem) mayBeTargetOfStaleName(c call, lookup *lastLookup) bool {
 		return false
 	}
 	current, _ := c.readSystemCall()
-	if !current.mayBe32Bit() {
+	if !current.isUnknown() {
 		rename := current.readRename(c.threadID)
 		names = slices.DeleteFunc(names, func(name cachedName) bool {
 			return rename == nil || rename.source.name != name.name || rename.target.name != lookup.name

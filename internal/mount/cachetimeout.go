@@ -21,9 +21,10 @@ const snapshotCacheTimeout = 100 * 365 * 24 * time.Hour
 // errCacheOutdated makes the kernel resolve a path again without its cache.
 var errCacheOutdated = fmt.Errorf("the cached inode has changed: %w", syscall.ESTALE)
 
-// getAttributeTimeout returns zero for an alias, and for a file whose size in a reply may be limited. See sizeLimit.
+// getAttributeTimeout returns zero for an alias, for an inode that needs checkIgnoredACL, and for a file whose size in a reply may be
+// limited. See sizeLimit.
 func (f *fileSystem) getAttributeTimeout(nodeID uint64) time.Duration {
-	if f.cacheTimeout == 0 || nodeID&aliasMask != 0 {
+	if f.cacheTimeout == 0 || nodeID&aliasMask != 0 || !f.hasACLs && f.acls.getOrZero(nodeID).id != 0 {
 		return 0
 	}
 	if file := f.files.find(nodeID); file != nil && file.wasWritable.Load() {

@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 // callKind groups the system calls that the kernel's requests do not tell apart.
@@ -99,6 +101,17 @@ func (s *systemCall) getOpenFlags() uint64 {
 		return s.arguments[callShapes[s.number].pathIndexes[0]+1]
 	case s.isOneOf(unix.SYS_OPENAT, amd64Creat):
 		return unix.O_CREAT
+	}
+	return 0
+}
+
+// getTestedPermission returns the rights that a call tests with no request other than GETATTR, or zero.
+func (s *systemCall) getTestedPermission() inode.Permission {
+	switch {
+	case s.number == unix.SYS_FACCESSAT2 || s.isOneOf(unix.SYS_FACCESSAT, amd64Access):
+		return inode.Permission(s.arguments[callShapes[s.number].pathIndexes[0]+1] & (unix.R_OK | unix.W_OK | unix.X_OK))
+	case s.number == unix.SYS_CHDIR || s.number == unix.SYS_FCHDIR:
+		return inode.PermissionExecute
 	}
 	return 0
 }

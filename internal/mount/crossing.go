@@ -89,7 +89,7 @@ func (f *fileSystem) checkGrants(c call) error {
 		return nil
 	}
 	if p == nil || p.check == checkUnknown {
-		if current, _ := c.readSystemCall(); !current.mayBe32Bit() && (current.number == unix.SYS_FCHDIR || c.isOnDescriptor()) {
+		if current, _ := c.readSystemCall(); current.number == unix.SYS_FCHDIR || c.isOnDescriptor() {
 			return nil
 		}
 		f.nodes.markReferenced(c.nodeID)

@@ -139,7 +139,7 @@ func (f *fileSystem) chooseDirectoryNode(c call, lookup *lastLookup) nodeReply {
 		return f.nodes.acquire(request)
 	}
 	current, err := c.readSystemCall()
-	if !current.mayBe32Bit() && current.kind != callRename {
+	if !current.isUnknown() && current.kind != callRename {
 		request.excludedID = 0
 	}
 	// rename(2) itself holds the mutex that a move needs, and the kernel never repeats the lookup of a new name.
@@ -162,7 +162,7 @@ func (f *fileSystem) chooseFileNode(c call, lookup *lastLookup, isContended bool
 		case isContended && current.kind == callLink:
 			nodeID |= linkAlias
 		case nodeID != other.nodeID:
-		case current.kind == callRename || current.mayBe32Bit() && !f.hasBothNames(c, lookup, other):
+		case current.kind == callRename || current.isUnknown() && !f.hasBothNames(c, lookup, other):
 			nodeID |= targetAlias // See chooseDirectoryNode.
 		}
 	}

@@ -84,7 +84,7 @@ func (f *fileSystem) followPlan(c call, number uint64, isDirectory bool) error {
 		}
 	}
 	if p.check == checkUnknown {
-		if p.steps = p.steps[:0]; err != nil || !isDirectory || current.mayBe32Bit() {
+		if p.steps = p.steps[:0]; err != nil || !isDirectory || current.isUnknown() {
 			f.setPlan(c, nil)
 			return nil
 		}

@@ -38,7 +38,7 @@ func (f *fileSystem) readPart(c call, file *openFile, in *fuse.ReadIn, buffer []
 		return nil, false, nil // fillMappedBuffer does not read the system call either.
 	}
 	current, _ := c.readSystemCall()
-	if !current.isRead() || current.mayBe32Bit() {
+	if !current.isRead() {
 		if isLarge { // A commit that has preceded the call must not show only in a later request.
 			shared.ExpireView()
 		}

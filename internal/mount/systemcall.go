@@ -25,12 +25,12 @@ type systemCall struct {
 	number    int
 	arguments [6]uint64
 	kind      callKind
-	// stackPointer tells more calls apart, and is below 2^32 for a 32-bit program, which has other numbers.
+	// stackPointer tells more calls apart.
 	stackPointer uint64
 }
 
-// mayBe32Bit is also true for io_uring, and for a call that could not be read.
-func (s *systemCall) mayBe32Bit() bool { return s.stackPointer>>32 == 0 }
+// isUnknown is true for io_uring, for a call that could not be read, and for one that convertFrom32Bit lacks.
+func (s *systemCall) isUnknown() bool { return s.stackPointer == 0 }
 
 // errThreadRunning means that a thread has queued its request but does not wait for it yet.
 var errThreadRunning = errors.New("the thread is still running")
@@ -63,7 +63,10 @@ func (r *systemCallReader) read(threadID uint32) (current systemCall, err error)
 			previous.Close()
 		}
 	}
-	return parseSystemCall(string(buffer[:length]), threadID)
+	if current, err = parseSystemCall(string(buffer[:length]), threadID); current.is32Bit(threadID) {
+		current = current.convertFrom32Bit()
+	}
+	return current, err
 }
 
 // readOnce returns the length of the text at the start of file, or zero.

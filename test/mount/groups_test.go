@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"syscall"
 	"testing"
 
@@ -155,11 +156,52 @@ func TestMountWithoutACLsRefusesAnInvisibleCallerOfADeniedGroup(t *testing.T) {
 	runAs(t, 1, 1, []int{7}, func() { require.ErrorIs(t, tryOpen(m.Path("secret/sub/file"), os.O_RDONLY), syscall.EACCES) })
 }
 
-func TestKnownBugAccessIgnoresACLWithNoACL(t *testing.T) {
+func TestAccessObeysACLWithNoACL(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
 	createDeniedTree(t, f)
-	m := f.mount("-o", "noacl")
+	m := f.mount()
+	require.NoError(t, os.Mkdir(m.Path("unlisted"), 0o755))
+	writeFile(t, m.Path("unlisted/public"), "")
+	writeFile(t, m.Path("file"), "")
+	acl := client.ACL{
+		{Tag: client.TagOwner, Permissions: 7}, {Tag: client.TagUser, ID: 2, Permissions: 1}, {Tag: client.TagOwningGroup, Permissions: 5},
+		{Tag: client.TagMask, Permissions: 5}, {Tag: client.TagOther, Permissions: 5},
+	}
+	for _, name := range []string{"unlisted", "file"} {
+		require.NoError(t, unix.Setxattr(m.Path(name), inode.AccessACLXattr, acl.Encode(), 0))
+	}
+	for _, options := range []string{"noacl", "noacl,cache-timeout=1h"} {
+		m := f.mount("-o", options)
+		checkAccess := func(name string, mode uint32) error {
+			return unix.Faccessat2(unix.AT_FDCWD, m.Path(name), mode, unix.AT_EACCESS)
+		}
+		runAs(t, 1, 1, nil, func() {
+			for range 300 { // The default mount caches a directory that many paths cross.
+				require.NoError(t, errors.Join(checkAccess("secret/sub/file", unix.R_OK), checkAccess("file", unix.R_OK)), options)
+			}
+			require.NoError(t, errors.Join(checkAccess("secret", unix.R_OK|unix.X_OK), checkAccess("unlisted", unix.R_OK)), options)
+		})
+		runAs(t, 2, 2, nil, func() {
+			require.ErrorIs(t, checkAccess("secret", unix.X_OK), syscall.EACCES, options)
+			require.ErrorIs(t, checkAccess("secret", unix.R_OK), syscall.EACCES, options)
+			require.ErrorIs(t, checkAccess("file", unix.R_OK), syscall.EACCES, options)
+			if options == "noacl" {
+				require.ErrorIs(t, checkAccess("unlisted", unix.R_OK), syscall.EACCES)
+			}
+			require.NoError(t, errors.Join(checkAccess("secret", unix.F_OK), checkAccess("file", unix.X_OK), checkAccess("unlisted/public", unix.R_OK)), options)
+		})
+		command := exec.CommandContext(t.Context(), "true")
+		command.Dir, command.SysProcAttr = m.Path("secret"), &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 2, Gid: 2}}
+		require.ErrorIs(t, command.Run(), syscall.EACCES, options)
+	}
+}
+
+func TestKnownBugInvisibleAccessIgnoresACLWithNoACL(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	createDeniedTree(t, f)
+	m := f.StartMountInPIDNamespace(fileSystemName, "-o", "noacl", "--data-dir", f.dataDirectory)
 	var violation error
 	runAs(t, 2, 2, nil, func() {
 		if unix.Faccessat2(unix.AT_FDCWD, m.Path("secret"), unix.X_OK, unix.AT_EACCESS) == nil {
