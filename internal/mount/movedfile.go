@@ -17,6 +17,13 @@ type latestName struct {
 	walkStep
 	// aliasExpiresAt is when every rename that has found a former name has sent its second lookup.
 	repliedAt, aliasExpiresAt time.Time
+	unaliased                 unaliasedReply
+}
+
+// unaliasedReply is the latest lookup of a file that has returned no alias.
+type unaliasedReply struct {
+	parentID  uint64
+	repliedAt time.Time
 }
 
 // latestNameTable holds the latestName of each file for at least claimDuration. After its removal, the next lookup returns no alias.
@@ -47,6 +54,9 @@ func (t *latestNameTable) recordLookup(lookup *lastLookup, mayHaveMoved bool) ui
 		} else if former.mayPrecede(lookup) && mayHaveMoved && !isSuspended {
 			current.nodeID |= former.nodeID&aliasMask%targetAlias + linkAlias // The three aliases of a file take turns.
 			current.aliasExpiresAt = current.repliedAt.Add(claimDuration)
+		}
+		if current.unaliased = former.unaliased; current.nodeID == lookup.number {
+			current.unaliased = unaliasedReply{lookup.parentID, current.repliedAt}
 		}
 		return current, true
 	})
@@ -83,6 +93,19 @@ func (f *fileSystem) checkContentsNode(c call) error {
 	number, now := c.nodeID&^aliasMask, time.Now()
 	f.latestNames.refusedAt.put(number, now)
 	time.AfterFunc(aliasSuspension, func() { removeValue(&f.latestNames.refusedAt, number, now) })
-	f.latestNames.remove(number)
+	f.endAlias(c, number)
 	return syscall.ESTALE
+}
+
+// endAlias makes the next lookup of a file return no alias. It first waits for a rename that may have that node as its source.
+// Such a rename holds the lock of the source's directory, which a notification of any name takes too.
+func (f *fileSystem) endAlias(c call, number uint64) {
+	for awaited, hasAlias := f.latestNames.get(number); hasAlias && c.ctx.Err() == nil; {
+		waitBriefly(func() { f.loop.expireEntry(nameKey{awaited.unaliased.parentID, "."}) }) // The rename may wait for the caller.
+		f.latestNames.update(number, func(latest latestName, found bool) (latestName, bool) {
+			isKept := found && latest.unaliased != awaited.unaliased
+			awaited, hasAlias = latest, isKept && latest.nodeID != number
+			return latest, isKept
+		})
+	}
 }

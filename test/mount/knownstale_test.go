@@ -98,7 +98,7 @@ func TestKnownBugInvisibleDotDotReachesFormerParent(t *testing.T) {
 
 // renameInvisibly repeats a rename as a user who may change nothing, so EACCES stands for success. Another client keeps
 // moving the file between the source and the target, which never exist together.
-func renameInvisibly(t *testing.T, flags uint, opensTarget bool, isViolation func(error) bool) (violation error) {
+func renameInvisibly(t *testing.T, flags uint, opensTarget bool, isViolation func(error, time.Duration) bool) (violation error) {
 	skipUnlessRoot(t)
 	f := startFixture(t)
 	m, other := f.mountInPIDNamespace(), f.openFileSystem()
@@ -111,21 +111,58 @@ func renameInvisibly(t *testing.T, flags uint, opensTarget bool, isViolation fun
 	}
 	defer startLoops(t, loops...)()
 	repeatUnprivileged(t, func() {
-		if err := unix.Renameat2(unix.AT_FDCWD, m.Path("a"), unix.AT_FDCWD, m.Path("b"), flags); isViolation(err) {
+		startedAt := time.Now()
+		if err := unix.Renameat2(unix.AT_FDCWD, m.Path("a"), unix.AT_FDCWD, m.Path("b"), flags); isViolation(err, time.Since(startedAt)) {
 			violation = cmp.Or(err, errors.New("the rename reported success"))
 		} else {
-			require.Contains(t, []error{syscall.ENOENT, syscall.EACCES}, err)
+			require.NoError(t, ignoreErrnos(err, syscall.ENOENT, syscall.EACCES))
 		}
 	})
 	return violation
 }
 
 func TestKnownBugInvisibleRenameFailsForFormerState(t *testing.T) {
-	knownbug.ExpectFailure(t, "rename-refused-for-former-state", renameInvisibly(t, unix.RENAME_NOREPLACE, false, func(err error) bool { return errors.Is(err, unix.EEXIST) }))
+	knownbug.ExpectFailure(t, "rename-refused-for-former-state", renameInvisibly(t, unix.RENAME_NOREPLACE, false, func(err error, _ time.Duration) bool {
+		return errors.Is(err, unix.EEXIST)
+	}))
 }
 
+// TestKnownBugInvisibleRenameIsSkipped has the rename that stalls for 1 s.
+func TestInvisibleRenameIsNotSkippedBesideOpens(t *testing.T) {
+	require.NoError(t, renameInvisibly(t, 0, true, func(err error, duration time.Duration) bool { return err == nil && duration < time.Second }))
+}
+
+// A pause of the mount must fall between the two lookups of one of the renames, none of which has the permission.
 func TestKnownBugInvisibleRenameIsSkipped(t *testing.T) {
-	knownbug.ExpectFailure(t, "invisible-rename-is-skipped", renameInvisibly(t, 0, true, func(err error) bool { return err == nil }))
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	m, other := f.mountInPIDNamespace(), f.openFileSystem()
+	var violations [32]error
+	var loops []func() error
+	for index := range violations {
+		source, target := fmt.Sprint(index, "/a"), fmt.Sprint(index, "/b")
+		require.NoError(t, os.Mkdir(m.Path(fmt.Sprint(index)), 0o755))
+		writeFile(t, m.Path(source), "")
+		loops = append(loops, func() error {
+			return errors.Join(other.Rename(t.Context(), source, target), other.Rename(t.Context(), target, source))
+		}, func() error {
+			runAs(t, otherID, otherID, nil, func() {
+				if unix.Rename(m.Path(source), m.Path(target)) == nil {
+					violations[index] = errors.New("the rename reported success")
+				}
+			})
+			return nil
+		})
+	}
+	stop := startLoops(t, loops...)
+	for range 2 {
+		time.Sleep(50 * time.Millisecond)
+		m.SendSignal(syscall.SIGSTOP)
+		time.Sleep(1100 * time.Millisecond)
+		m.SendSignal(syscall.SIGCONT)
+	}
+	stop()
+	knownbug.ExpectFailure(t, "invisible-rename-is-skipped", cmp.Or(violations[:]...))
 }
 
 func TestKnownBugFchmodUsesFormerOwner(t *testing.T) {
