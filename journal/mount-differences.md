@@ -41,6 +41,7 @@ is *invisible* if the mount cannot read its system call.
 | An invisible `..` | Two GETATTRs of one path, and two of separate calls. | `KnownBugInvisibleDotDotReachesFormerParent` |
 | An invisible `chown(-1, -1)` | The kernel sends the same empty SETATTR before a write. Without a writable handle there is no write, so the call is refused. | `InvisibleEmptyChownFailsUnlessFileIsWritten` |
 | An invisible `setxattr` stalls | A `stat`, which must wait for the inode's lock, and a permission check under that lock send the same GETATTR. | `InvisibleSetxattrAfterOtherAppendEnds` |
+| An invisible `access` with `noacl` | Its GETATTR equals that of a `stat`. | `KnownBugInvisibleAccessIgnoresACLWithNoACL` |
 | An invisible deadlock | `F_SETLKW`, which must fail, and `F_OFD_SETLKW`, which must wait, send the same SETLKW. | `InvisibleDeadlockIsNotDetected` |
 | Any signal interrupts | INTERRUPT names no signal. | `AnySignalInterruptsInvisibleCallInOutage` |
 

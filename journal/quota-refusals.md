@@ -28,7 +28,7 @@ Audits and checks start when a mutation demands them, not at the next tick of 10
 | A longer hash | Not built. It only makes the fault rarer. |
 | After a failure, follow the stored reports down along the silent partition's bit | Chosen. It costs nothing while all partitions answer. It gives up after 65,536 directories. |
 
-If the lost partition is in the tree, a limit that was confirmed stays so, and no other is enforced. That is the one refusal that can lack an acknowledged change. The alternatives are calls that wait for the whole outage, or a full tree without any limit.
+At first, a limit that was confirmed stayed so while a partition of the tree was lost, and no other was enforced. Both were wrong answers, so [such calls now wait](bugs/quota-stays-reached-in-outage.md).
 
 ## Cost
 

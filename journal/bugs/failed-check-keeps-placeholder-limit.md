@@ -18,4 +18,4 @@ A failed check drops a limit of zero. A limit that was confirmed as reached has 
 
 ## Test
 
-`TestFailedCheckDropsOnlyThePlaceholderOfAByteLimit`.
+None any more: a failed check [now stores nothing](quota-stays-reached-in-outage.md).

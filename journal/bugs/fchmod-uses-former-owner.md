@@ -19,7 +19,7 @@ The check precedes any request, so the mount cannot prevent it. See
 
 In an experiment on Linux 7.3, the mount process was stopped with SIGSTOP. An `fstat` waited for it, but `fchmod` and `futimens` gave the new owner `EPERM` in 0.02 ms.
 `fuse_do_setattr` (Linux 6.12) calls `setattr_prepare` without a refresh, also after an invalidation. Only the absence of `default_permissions` skips that check, and
-without it the mount misses other checks.
+without it the mount misses other checks. A later `fs/fuse/dir.c` (commit 006ff7498fe8) has the same order, and `fuse_setattr` refreshes only to clear a set-ID bit.
 
 ## Cost
 

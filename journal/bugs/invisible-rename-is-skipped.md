@@ -17,8 +17,8 @@ so any lookup between the two hid the first. A rename through io_uring got no al
 ## Fix
 
 For thread id 0, the mount keeps the latest name of each file. If the file has left that name within 1 s, lookups of the new one get another alias for 1 s.
-An `open` [cannot use an alias](hard-link-alias-loses-mapped-write.md), and ends that time. So a rename is still skipped if its thread stalls for 1 s between its lookups,
-or if another opens the new name between them. That belongs to [rename-refused-for-former-state.md](rename-refused-for-former-state.md).
+An `open` [cannot use an alias](hard-link-alias-loses-mapped-write.md), and ends that time. So a rename was still skipped if its thread stalled for 1 s between its lookups,
+or if another opened the new name between them.
 
 The first version [took some hard links for moves](private-hard-links-are-stale.md).
 
@@ -30,11 +30,21 @@ A table entry for each file that such callers have looked up. In that second, `c
 
 `TestRenameOutsideThePIDNamespaceIsNotSkipped`.
 
-## Why the rest remains
+## An `open` between the lookups
 
-The two lookups of such a rename equal those of two `open` calls, of `a` before the other client's move and of `b` after it. Both opens need the one node that has the file's pages, and for one node the kernel
-skips the rename. An alias that lasts until an `open` refuses it would close only the stall of 1 s. It was not built, because inotify watches and `O_PATH` descriptors of every moved file would then get the alias
-for good. `TestKnownBugInvisibleRenameIsSkipped` opens the target in a loop.
+I had argued that the two lookups equal those of two `open` calls, so that no fix exists. But a rename holds the lock of the source's directory from before its first lookup, and `fuse_reverse_inval_entry` takes that lock for any name.
+So the mount now sends that notification before it ends an alias. Beside a loop of `open`, false successes fell from 18 of 2,726 renames to 0 of 11,127. The `ESTALE` of those opens fell from 17% to 7%.
+
+It costs one notification for each refused alias. The wait ends after 1 s, since a truncation holds a lock that the rename may need. `TestInvisibleRenameIsNotSkippedBesideOpens`.
+
+## What remains
+
+A rename is skipped if it or the mount stalls for 1 s between its lookups. `TestKnownBugInvisibleRenameIsSkipped` showed it in 5 of 20 runs. Neither of these was built:
+
+| Option | Why not |
+|---|---|
+| An alias after a move of any age | inotify watches and `O_PATH` descriptors of every moved file would get the alias. |
+| Replace the 1 s by that notification, sent for each directory with recent lookups | It would take each busy directory's lock exclusively once a second, and block a thread for each one in a lost partition. |
 
 ## 32-bit programs
 

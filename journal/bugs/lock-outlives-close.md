@@ -25,6 +25,11 @@ lets waiting requests take 1 GiB of buffers, and does not help if the holder's m
 `fuse_file_release` (Linux 6.12.124) waits for the RELEASE only on virtio-fs. So the `close` of a duplicate, and a last `close` with a late RELEASE, look the same
 for any length of time, and a non-blocking request must return in the first case.
 
+Later kernels call `fuse_file_put(ff, false)` for `fuseblk` too (commit 26e5c67deb2e), so that type of mount is no remedy.
+
+An attempt let a contender wait for as long as the mark exists, and kept the mark for 5 s. A request behind a RELEASE that was 2 s late then succeeded. But when the holder closed a duplicate and its mount was paused for 10 s,
+`flock(LOCK_NB)` blocked for all 10 s, instead of 250 ms. Each child of a script under `flock` closes a duplicate, so that is the usual state of a holder that fails. The attempt was discarded.
+
 ## Cost
 
 A refused non-blocking request makes two attempts. It takes up to 250 ms just after the holder has closed a duplicate descriptor.

@@ -1,14 +1,40 @@
-# A reached quota refuses although a lost partition has made room
+# A quota refused or admitted wrongly beside a lost or slow partition
 
-Open. It was found by reading, while [the rule for refusals](../quota-refusals.md) was built. `TestKnownBugQuotaStaysReachedWhileItsPartitionIsLost` shows it.
+## Found by
 
-A tree is at its limit. A partition of it acknowledges a truncation, and loses its majority before its next report, at most 1 s later. Until it has a leader again, creates in the rest of the tree give `EDQUOT`.
+A developer, a model, by reading. An independent tester, a model, found the excess with slow syncs.
 
-The rest of the tree cannot tell this case from one without the truncation, so no answer is right in both.
+## Symptom
+
+- A tree is at its limit. A partition of it acknowledges a truncation, and loses its majority before its next report. Creates in the rest of the tree gave `EDQUOT`.
+- A limit that was reached during such an outage was not enforced.
+- With syncs of 5 s in one partition of the tree, the quota's own directory admitted a create beyond the limit in 7 of 20 runs.
+
+## Cause
+
+After a failed audit, the last confirmed bound decided. After a failed check, the stored flags did. An audit that had met a decrease admitted whatever its bound did not refuse.
+On slow disks a report times out and is repeated, which subtracts its decrease twice from that bound.
+
+## Fix
+
+From cluster version 4, a call that the totals would refuse waits until an audit decides it. The replies to reports carry the flags of the totals, which only start a check. Audits that have failed together are
+repeated one by one, so a lost partition stops only the quotas above it.
 
 | Option | Result |
 |---|---|
-| Admit the call | Not built. A full tree would have no limit during each outage of one of its partitions. |
-| Let the call wait for the partition | Not built. One lost partition would block calls that do not need it, for the whole outage. |
+| Keep the last confirmed limit | The bug. |
 | Report each decrease before it is acknowledged | Not built. Each unlink below a quota would wait for every partition up to it. |
-| Keep the last confirmed limit | In use. |
+| Wait only after a failure | Built. It fixed the outage, but slow syncs then admitted the create in 12 of 20 runs. |
+| Recognize a repeated report | Not built. It needs a stored sequence for each source, and a real move would still admit. |
+| Wait after an inconclusive audit too | Chosen. |
+
+Waiting had been rejected, as blocking calls that do not need the lost partition. But it blocks only calls at the limit, whose answer does depend on that partition.
+
+## Cost
+
+Such a call times out in an outage, where it got an answer within 6 s. Through a mount, a waiting create holds the kernel's lock of its directory. Steady moves within a tree at its limit can delay such calls
+for as long as they last. The two tests with a file that keeps moving pass unchanged; many movers were not tried.
+
+## Test
+
+`TestReachedQuotaRefusesNothingThatALostPartitionHasMadeSpaceFor`, `TestQuotaAdmitsNothingBeyondItsLimitWhileItsPartitionIsLost`, `TestQuotaAdmitsNothingBeyondItsLimitBesideVerySlowDisks`.

@@ -42,3 +42,9 @@ raises the size as soon as the READ ends, while the reader wakes, and sends no f
 |---|---|---|
 | Success also if the kernel's size shows that the last append has been applied | 217 of 1,224 | 2 |
 | Success only if the lock is free (chosen) | 2,290 of 2,492 | 0 |
+
+## Bypassing the cache
+
+`fuse_splice_read` calls `filemap_splice_read` even for a handle with `FOPEN_DIRECT_IO`, and `do_splice_read` avoids that only for the caller's own `O_DIRECT`, which no reply can set. So the mount cannot keep `sendfile` out of the cache,
+and a hit there sends no request. A program can: beside the same appends and truncations, 1,095 of 1,487 calls failed without `O_DIRECT`, and none of 757 with it, nor did any return zeros.
+A kernel patch makes `fuse_splice_read` call `copy_splice_read` for such handles, which the mount already uses. The errors show that the tested Linux 7.3 lacks it.

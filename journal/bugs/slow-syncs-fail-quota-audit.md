@@ -19,7 +19,7 @@ A flush may take 25 s, and a report 8 s. The router still gives up on a leader t
 ## Cost
 
 A call at the limit waits for the audit. In virtual time, with syncs of 0.6, 1 and 2 s, the create after a removal takes 4.2, 6 and 14 s instead of 3.6, 6 and 12 s.
-A refusal takes 1.9, 6 and 15 s. From syncs of about 3 s, such a call can reach the client's timeout, and the audit can still fail.
+A refusal takes 1.9, 6 and 15 s. From syncs of about 3 s, such a call can reach the client's timeout. A failed audit [no longer admits it](quota-stays-reached-in-outage.md).
 
 ## Test
 
