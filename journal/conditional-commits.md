@@ -41,8 +41,8 @@ waited, and the oldest wins. The slowest of 6,466 commits then took 5 s. The fir
 Waiters [back off at random](bugs/many-writers-take-quadratic-time.md), since all would otherwise request a turn after each commit.
 
 The tolerance only admits more, so servers before cluster version 4 get the strict condition without it, and no turns. A tester's distant append then starved
-beside three mounts of the former release. So once such servers have ignored the request of a turn, an append whose writer still waits is sent without a condition, as
-before. It can follow a retry's truncation, but replaces no byte. Writes and truncations stay conditional, and can wait for as long as such mounts commit without a pause. From
+beside three mounts of the former release. For a while such an append was therefore sent without a condition, but it could then [follow a retry's truncation](bugs/append-loses-its-condition.md).
+Appends, writes and truncations are all conditional, and can wait for as long as such mounts commit without a pause. From
 cluster version 4 on, the servers refuse their unconditional writes during a turn with `EKEYEXPIRED`, the one error after which they repeat any commit.
 
 ## Mappings without a descriptor
