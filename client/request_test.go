@@ -180,3 +180,17 @@ func TestManagerCallReportsClose(t *testing.T) {
 		require.ErrorAs(t, err, new(*fs.PathError))
 	})
 }
+
+// Under overload, the two refusals that start the watch of a name can take longer than the timeout of one request.
+func TestSlowRefusalsOfAnIntactNameAreNoTimeout(t *testing.T) {
+	runWithScript(t, []*pb.Response{{}}, func(t *testing.T, f *FileSystem, _ *scriptedServer) {
+		o, attemptCount := f.newOperation(t.Context()), 0
+		require.NoError(t, o.resolveAndApply(RootInode, "/", keepSymlink, func(resolvedInode) error {
+			if attemptCount++; attemptCount > maxWatchRefusalCount {
+				return nil
+			}
+			time.Sleep(DefaultTimeout * 2 / 3)
+			return errIndirect
+		}))
+	})
+}

@@ -18,6 +18,8 @@ const (
 	maxSymlinkCount = 40
 	// maxStaleCount bounds the lookups of a name that has lost its inode. If each finds another inode, the timeout does.
 	maxStaleCount = 100
+	// maxWatchRefusalCount is the number of refusals that a name can get without being removed. However slow they are, they end no call.
+	maxWatchRefusalCount = 3
 )
 
 // symlinkPolicy says how to resolve the last component. It is a set of bits.
@@ -58,7 +60,7 @@ func (o *operation) resolveAndApply(directory uint64, path string, policy symlin
 			// The first refusal starts a watch. Another may come from a link of the same name in another directory.
 			refusalCount++
 			o.needsEntryParent = refusalCount > 1
-			if o.hasRepetitionTimedOut(&deadline) {
+			if o.hasRepetitionTimedOut(&deadline) && refusalCount > maxWatchRefusalCount {
 				return newAbandonedError(false, errNameUnstable, nil)
 			}
 		case errors.Is(err, syscall.ESTALE) && !errors.Is(err, errUnissued) && (staleCount < maxStaleCount || entry.Inode != staleInode):
