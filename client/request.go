@@ -19,6 +19,8 @@ const (
 	slowLeaderTimeout = 10 * time.Second
 	// queuedAttemptTimeout replaces it while that server announces a backlog, to which every repetition would add.
 	queuedAttemptTimeout = 20 * time.Second
+	// After a refusal for overload, another attempt needs as much time as the last has waited, up to minQueuedAttemptTimeout.
+	minQueuedAttemptTimeout = 6 * time.Second
 	// After an overload refusal, the delay is the age of the request within these bounds, before jitter.
 	minOverloadBackoff = 50 * time.Millisecond
 	maxOverloadBackoff = time.Second
@@ -199,7 +201,7 @@ func (o *operation) waitForResult(x *exchange) error {
 		}
 		if age := c.clock.Now() - startedAt; age < timeout && c.getInterruption(o.ctx) == nil {
 			delay := o.prepareRetry(x, outcome.Address, cause, age)
-			if x.response.Status == pb.Status_STATUS_OVERLOADED && c.clock.Now()-x.search.StartedAt() > 4*(timeout-age) {
+			if isOverloadRefusal(x, cause) && timeout-age < min(c.clock.Now()-x.search.StartedAt(), minQueuedAttemptTimeout) {
 				delay = timeout - age // The next attempt would still be in the queue at the timeout, with an unknown outcome.
 			}
 			// The oldest mutation of a session renews it for all.
@@ -300,6 +302,10 @@ func newResultError(kind pb.MutationKind, errno uint32) error {
 	return syscall.Errno(errno)
 }
 
+func isOverloadRefusal(x *exchange, cause error) bool {
+	return x.response.Status == pb.Status_STATUS_OVERLOADED || errors.Is(cause, rpc.ErrOverloaded)
+}
+
 // prepareRetry repairs what made an attempt fail, and returns the delay before the next.
 func (o *operation) prepareRetry(x *exchange, responder string, cause error, age time.Duration) time.Duration {
 	status, staleVersion := x.response.Status, x.request.RouteVersion
@@ -314,7 +320,7 @@ func (o *operation) prepareRetry(x *exchange, responder string, cause error, age
 		}
 	}
 	switch {
-	case status == pb.Status_STATUS_OVERLOADED || errors.Is(cause, rpc.ErrOverloaded):
+	case isOverloadRefusal(x, cause):
 		limit := min(max(age, minOverloadBackoff), maxOverloadBackoff)
 		return limit - rand.N(limit/2) - (o.client.clock.Now() - x.search.StartedAt()) // The wait in a queue counts as backoff.
 	case status == pb.Status_STATUS_SESSION_EXPIRED:

@@ -40,8 +40,8 @@ type clientConn struct {
 	isAwaitingInput  atomic.Bool
 	silentCheckCount atomic.Int32
 	lastSlowResponse atomic.Pointer[time.Time]
-	// backlogDeadline is the end of the server's last AnnounceBacklog.
-	backlogDeadline atomic.Pointer[time.Time]
+	// backlog is the server's last AnnounceBacklog, or nil.
+	backlog atomic.Pointer[backlogNotice]
 	// isReading is set during a batch. batchDone, if set, is closed at its end.
 	isReading atomic.Bool
 	batchDone atomic.Pointer[chan struct{}]
@@ -234,7 +234,14 @@ func (c *clientConn) sendHeldRequestsOn(established *connection, maxSize int64) 
 		if c.held = c.held[1:]; pending == nil {
 			continue
 		}
+		timeout := pending.timing.Timeout
 		pending.timing = pending.timing.Advance(time.Since(startedAt) - pending.timing.Age)
+		if c.wouldExpireInBacklog(pending.timing.Timeout, timeout) {
+			c.releaseHeldFrameLocked(pending)
+			delete(c.calls, pending.requestID)
+			pending.complete(wrapNotSent(ErrOverloaded))
+			continue
+		}
 		request := Bytes(pending.heldFrame[frameHeaderSize:])
 		c.releaseHeldFrameLocked(pending)
 		if err := c.queueRequestLocked(established, pending, request); err != nil {

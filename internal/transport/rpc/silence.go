@@ -20,11 +20,28 @@ func (c *ServerConn) AnnounceBacklog(duration time.Duration) {
 	c.Flush()
 }
 
+type backlogNotice struct {
+	duration time.Duration
+	deadline time.Time
+}
+
+// handlePong also limits the requests to a server whose notice has the longest duration, so that the rest of the backlog waits here.
 func (c *clientConn) handlePong(pong frame) {
-	if pong.requestID != 0 {
-		duration := time.Duration(min(pong.requestID, uint64(maxBacklogNotice.Milliseconds()))) * time.Millisecond
-		c.backlogDeadline.Store(new(time.Now().Add(duration)))
+	if pong.requestID == 0 {
+		return
 	}
+	duration := time.Duration(min(pong.requestID, uint64(maxBacklogNotice.Milliseconds()))) * time.Millisecond
+	if c.backlog.Store(&backlogNotice{duration, time.Now().Add(duration)}); duration == maxBacklogNotice {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.window.recordLongBacklog(len(c.calls)-c.heldCount, duration)
+	}
+}
+
+// wouldExpireInBacklog reports whether a held request has too little of its timeout remaining to be sent. The oldest calls go first,
+// so a backlog that exceeds their timeout would otherwise give the server nothing but requests to refuse.
+func (c *clientConn) wouldExpireInBacklog(remaining, timeout time.Duration) bool {
+	return c.getAnnouncedBacklog() > 0 && remaining < min(c.backlog.Load().duration, timeout/2)
 }
 
 // GetAnnouncedBacklog returns the remaining duration of the last AnnounceBacklog from address, or zero.
@@ -39,8 +56,8 @@ func (p *Pool) GetAnnouncedBacklog(address string) time.Duration {
 }
 
 func (c *clientConn) getAnnouncedBacklog() time.Duration {
-	if deadline := c.backlogDeadline.Load(); deadline != nil {
-		return max(time.Until(*deadline), 0)
+	if notice := c.backlog.Load(); notice != nil {
+		return max(time.Until(notice.deadline), 0)
 	}
 	return 0
 }

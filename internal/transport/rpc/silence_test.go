@@ -1,6 +1,8 @@
 package rpc
 
 import (
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +23,43 @@ func TestAnnouncedBacklogKeepsASilentConnectionOpen(t *testing.T) {
 		require.InDelta(t, duration-time.Second, f.pool.GetAnnouncedBacklog(f.address), float64(100*time.Millisecond))
 		require.Contains(t, f.pool.DescribeConnection(f.address), "1 requests unanswered and 0 held back, the server has announced a backlog")
 		require.NoError(t, call.Wait(t.Context(), 0))
+	})
+}
+
+// 100 calls per second arrive at a server that answers 10, and refuses a request one second before its timeout.
+func TestLongBacklogWaitsInTheClient(t *testing.T) {
+	runInMemory(t, fixtureConfig{}, func(t *testing.T, f *fixture) {
+		const timeout, serviceTime, callCount = 20 * time.Second, 100 * time.Millisecond, 6000
+		var servedCount, refusedCount atomic.Int64
+		var idleAt, nextNoticeAt time.Time
+		f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, requestID uint64, _ []byte) {
+			wait := max(time.Until(idleAt), 0) + serviceTime
+			if time.Now().After(nextNoticeAt) {
+				conn.AnnounceBacklog(maxBacklogNotice)
+				nextNoticeAt = time.Now().Add(maxBacklogNotice / 2)
+			}
+			if wait > GetTiming(requestID).Timeout-time.Second {
+				refusedCount.Add(1)
+				conn.ReplyError(requestID, ErrTimeout)
+				return
+			}
+			idleAt = time.Now().Add(wait)
+			time.AfterFunc(wait, func() { conn.Reply(requestID, nil) })
+		})
+		var callers sync.WaitGroup
+		for range callCount {
+			time.Sleep(serviceTime / 10)
+			callers.Go(func() {
+				call := f.pool.StartWithTiming(f.address, methodTest, nil, nil, Timing{Timeout: timeout}, false)
+				defer call.Cancel()
+				if call.Wait(t.Context(), timeout) == nil {
+					servedCount.Add(1)
+				}
+			})
+		}
+		callers.Wait()
+		require.GreaterOrEqual(t, servedCount.Load(), int64(callCount/10))
+		require.Zero(t, refusedCount.Load())
 	})
 }
 

@@ -6,6 +6,8 @@ const (
 	// A refusal for overload takes one call from the window, and repliesPerRefusal other replies return it.
 	repliesPerRefusal = 32
 	minCallWindow     = 2
+	// minBacklogWindow lets a few replies share a write.
+	minBacklogWindow = 4
 	// callWindowMemory is the time after the last refusal from which a window ends, once no request waits for it.
 	callWindowMemory = 2 * time.Second
 )
@@ -44,6 +46,15 @@ func (w *callWindow) recordReply(isRefusal bool, sentCount int) {
 	case w.credit != 0:
 		w.credit = min(w.credit+1, maxPendingCallCount*repliesPerRefusal)
 	}
+}
+
+// recordLongBacklog halves the window, and keeps it from ending or widening for duration.
+func (w *callWindow) recordLongBacklog(sentCount int, duration time.Duration) {
+	size := sentCount
+	if w.credit != 0 {
+		size = min(size, w.credit/repliesPerRefusal)
+	}
+	w.credit, w.refusedAt = max(size/2, minBacklogWindow)*repliesPerRefusal, time.Now().Add(duration-callWindowMemory)
 }
 
 // widen adds one call. It is called periodically, so that slow calls cannot keep the window closed. Until callWindowMemory
