@@ -123,7 +123,7 @@ func (c *controller) getBurstThreshold(f *fileSystem) uint32 {
 	case c.state.GetClusterVersion() < schema.Version4:
 		return 0
 	case f.Record.Settings.OpenPartitions != 0 || f.openTarget >= serverCount,
-		!f.burst.isActive && minBurstFactor*computeOpenTarget(serverCount, f.load, c.load) > serverCount:
+		!f.burst.isActive && minBurstFactor*c.computeLoadTarget(f) > serverCount:
 		return math.MaxUint32
 	default:
 		return uint32(min(max(placement.MinBurstClientCount, f.load/(burstLoadRatio*placement.DirectoryLoad)), math.MaxUint32))

@@ -91,3 +91,11 @@ func TestNoBurstThresholdBelowVersion4(t *testing.T) {
 	m.state.Counters.ClusterVersion = uint32(schema.Version3)
 	require.Zero(t, m.getBurstThreshold(all[0]))
 }
+
+func TestFirstReportedLoadOfManyStartingJobsOpensNoPartition(t *testing.T) {
+	m, all := newBurstModel(t)
+	m.reportDirectoryClients(1000, all...)
+	m.setLoad(all[0].open[all[0].openList.PartitionIds[0]], 10_000)
+	m.updateOpenTarget(all[0])
+	require.Equal(t, 16, all[0].openTarget)
+}

@@ -121,9 +121,15 @@ func computeOpenTarget(serverCount int, load, clusterLoad int64) int {
 	return max(1, min(serverCount, max(8, min(serverCount/8, maxIdleOpenCount), int(math.Ceil(2*share*float64(serverCount))))))
 }
 
+// computeLoadTarget returns the count for the measured load of f. Its share includes what the other file systems expect, or
+// the first of several starting jobs to be reported would seem to have the whole load.
+func (c *controller) computeLoadTarget(f *fileSystem) int {
+	return computeOpenTarget(c.placement.GetActiveCount(), f.load, c.load+c.expectedLoad-f.burst.expectedLoad)
+}
+
 // updateOpenTarget follows a rise of the load or of the expected load at once, and a fall after openTargetHold.
 func (c *controller) updateOpenTarget(f *fileSystem) {
-	now, target := c.clock.Now(), computeOpenTarget(c.placement.GetActiveCount(), f.load, c.load)
+	now, target := c.clock.Now(), c.computeLoadTarget(f)
 	burstTarget := c.updateBurst(f, target)
 	if fixed := f.Record.Settings.OpenPartitions; fixed != 0 {
 		f.openTarget, f.openTargetTime = int(fixed), math.MinInt64/2
