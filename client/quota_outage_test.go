@@ -8,10 +8,12 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -203,5 +205,41 @@ func TestQuotaAdmitsNothingBeyondItsLimitWhileItsPartitionIsLost(t *testing.T) {
 		}
 		f.Network.HealAll()
 		require.ErrorIs(t, getError(u.Create(f.ctx, "top/show/shot/new", 0o644)), syscall.EDQUOT)
+	})
+}
+
+func TestKnownBugMovesStarveACallAtTheQuota(t *testing.T) {
+	const moverCount = 32
+	runWithDefaults(t, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.check(u.Mkdir(f.ctx, "show", 0o777))
+		for _, name := range []string{"show/a", "show/b", "show/b/c"} {
+			f.createRemoteDirectory(u, name)
+		}
+		for index := range 100 {
+			f.createSized(u, fmt.Sprint("show/a/", index), 1000)
+		}
+		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 80_000}))
+		time.Sleep(usageDelay)
+		for _, server := range f.Servers() {
+			server.Disk.SetSyncLatency(5 * time.Millisecond)
+		}
+		var movers errgroup.Group
+		deadline := time.Now().Add(4 * time.Second)
+		for index := range moverCount {
+			movers.Go(func() (err error) {
+				for source, target := fmt.Sprint("show/a/", index), fmt.Sprint("show/b/c/", index); err == nil && time.Now().Before(deadline); source, target = target, source {
+					err = u.Rename(f.ctx, source, target)
+				}
+				return err
+			})
+		}
+		time.Sleep(700 * time.Millisecond)
+		var violation error
+		if duration := measure(func() { _, _ = u.Create(f.ctx, "show/new", 0o644) }); duration > 3*time.Second {
+			violation = fmt.Errorf("the create has waited for the end of the moves, for %v", duration)
+		}
+		require.NoError(t, movers.Wait())
+		knownbug.ExpectFailure(t, "quota-stays-reached-in-outage", violation)
 	})
 }

@@ -33,7 +33,16 @@ Waiting had been rejected, as blocking calls that do not need the lost partition
 ## Cost
 
 Such a call times out in an outage, where it got an answer within 6 s. Through a mount, a waiting create holds the kernel's lock of its directory. Steady moves within a tree at its limit can delay such calls
-for as long as they last. The two tests with a file that keeps moving pass unchanged; many movers were not tried.
+for as long as they last. In virtual time, with 100 files, the slowest create took:
+
+| Movers | Limit, as a share of the usage | Slowest create |
+|---|---|---|
+| 8, with pauses of 20 ms | 100% | 9 ms |
+| 32 without a pause, syncs of 5 ms | 110% | 10 ms |
+| The same | 100% | 0.7 s |
+| The same | 90% and 80% | The timeout of 30 s |
+
+`TestKnownBugMovesStarveACallAtTheQuota` shows that stall. Moves on their way also lower the total, so at 100% creates are still admitted meanwhile.
 
 ## Test
 
