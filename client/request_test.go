@@ -22,6 +22,7 @@ import (
 // scriptedServer gives the responses of a script in order, and then repeats the last.
 type scriptedServer struct {
 	transport *rpc.Transport
+	server    *rpc.Server
 	network   *memorynetwork.Network
 
 	mutex    sync.Mutex
@@ -37,6 +38,7 @@ func runWithScript(t *testing.T, script []*pb.Response, test func(t *testing.T, 
 		server, err := s.transport.Listen("server:1", true)
 		require.NoError(t, err)
 		defer server.Close()
+		s.server = server
 		rpc.HandleCall(server, rpc.Method(pb.Method_METHOD_MUTATE), rpc.AllRoles(), s.respond)
 		rpc.HandleCall(server, rpc.Method(pb.Method_METHOD_READ), rpc.AllRoles(), func(context.Context, *rpc.Peer, *pb.Request) (*pb.Response, error) {
 			return &pb.Response{}, nil
@@ -192,5 +194,26 @@ func TestSlowRefusalsOfAnIntactNameAreNoTimeout(t *testing.T) {
 			time.Sleep(DefaultTimeout * 2 / 3)
 			return errIndirect
 		}))
+	})
+}
+
+// The first attempt waits in an announced backlog for longer than slowLeaderTimeout, and is then refused.
+func TestRetryAfterABacklogStatesTheAgeOfItsCall(t *testing.T) {
+	runWithScript(t, nil, func(t *testing.T, f *FileSystem, s *scriptedServer) {
+		const wait = 16 * time.Second
+		timings := make(chan rpc.Timing, 8)
+		s.server.Handle(rpc.Method(pb.Method_METHOD_MUTATE), rpc.AllRoles(), func(conn *rpc.ServerConn, requestID uint64, _ []byte) {
+			if timings <- rpc.GetTiming(requestID); len(timings) > 1 {
+				conn.Reply(requestID, &pb.Response{})
+				return
+			}
+			for delay := time.Duration(0); delay < wait; delay += time.Second {
+				time.AfterFunc(delay, func() { conn.AnnounceBacklog(2 * time.Second) })
+			}
+			time.AfterFunc(wait, func() { conn.Reply(requestID, &pb.Response{Status: pb.Status_STATUS_OVERLOADED}) })
+		})
+		require.NoError(t, f.Unlink(t.Context(), "a"))
+		require.Equal(t, rpc.Timing{Timeout: queuedAttemptTimeout}, <-timings)
+		require.Equal(t, rpc.Timing{Age: wait, Timeout: DefaultTimeout - wait}, <-timings)
 	})
 }
