@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -14,8 +15,8 @@ const (
 	minOutstandingLimit  = 1024
 )
 
-func getOutstandingLimit(clientCount int) int {
-	return max(minOutstandingLimit, outstandingPerClient*clientCount)
+func (s *Settings) getOutstandingLimit(clientCount int) int {
+	return max(minOutstandingLimit, cmp.Or(s.OutstandingPerClient, outstandingPerClient)*clientCount)
 }
 
 // runClosedLoop keeps one task per client in progress until loadEnd, and waits for the last.
@@ -39,7 +40,7 @@ func (g *generator) runOpenLoop(ctx context.Context, start time.Duration) error 
 		return err
 	}
 	defer timer.Close()
-	workers := taskWorkers{limit: make(chan struct{}, getOutstandingLimit(g.Clients.Count))}
+	workers := taskWorkers{limit: make(chan struct{}, g.getOutstandingLimit(g.Clients.Count))}
 	defer workers.close()
 	// An arrival that is still waiting for a goroutine at this deadline is skipped.
 	const gracePeriod = time.Second
