@@ -75,7 +75,6 @@ func (c *controller) reconcileFileSystem(f *fileSystem, plan *reservations) {
 		c.reconcileLoad(f, plan)
 	}
 	if f.IsHidden() {
-		c.updateExpectedLoad(f) // It must expire.
 		return
 	}
 	c.updateOpenTarget(f)
