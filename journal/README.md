@@ -51,6 +51,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [File systems do not share Raft groups](groups-per-file-system.md)
 - [Capping the tail](cap-protocol.md)
 - [How many partitions stay open](open-partition-count.md)
+- [A job that starts on an idle file system](cold-start.md)
 - [Where a new directory goes](directory-placement.md)
 - [When inodes overflow](overflow-threshold.md)
 - [Pacing the creation of partitions](creation-pacing.md)

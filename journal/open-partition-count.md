@@ -17,7 +17,7 @@ busiest server at 9.9 times the mean with 50 open partitions and 1.3 times with 
 
 The count is `min(servers, max(8, servers/8, 4 × share × servers))`. With 40 equally busy file systems on 400 servers that is
 50 each; a file system with a quarter of the load has one per server. The factors 4 and 8 come from the design and have not
-been tuned on a running cluster. The term `servers/8` was later limited to 64 ([creation-pacing.md](creation-pacing.md)).
+been tuned on a running cluster. The term `servers/8` was later limited to 64 ([creation-pacing.md](creation-pacing.md)), and new directories now count as load ([cold-start.md](cold-start.md)).
 
 ## What the formula needed
 

@@ -102,7 +102,7 @@ Real servers showed no cost. The benchmark makes its first directories before it
 
 For the first seconds, the 50 leaders still get about ten times the mean, and the model lets them serve it. Real ones would queue.
 Only more open partitions in an idle file system lower that ([creation-pacing.md](creation-pacing.md) has their cost), and
-`--open-partitions` provides them before a known burst.
+`--open-partitions` provides them before a known burst. Directories now [wait for them](cold-start.md).
 
 ## Toward 1.5: three choices, and small partitions
 

@@ -34,3 +34,16 @@ func TestAddedLoadDecays(t *testing.T) {
 	added.AddDirectory(time.Hour + directoryLoadHalfLife)
 	require.InDelta(t, 0.75*DirectoryLoad, added.GetOwn(time.Hour+2*directoryLoadHalfLife), 1e-9)
 }
+
+func TestBurstIndexesOfConsecutivePartitionsAreEven(t *testing.T) {
+	const parentCount, openCount, directoriesPerParent = 50, 400, 64
+	var counts [openCount]int
+	for parentID := range uint64(parentCount) {
+		for sequence := range uint64(directoriesPerParent) {
+			counts[GetBurstIndex(1000+parentID, sequence, openCount)]++
+		}
+	}
+	for _, count := range counts {
+		require.InDelta(t, parentCount*directoriesPerParent/openCount, count, 2)
+	}
+}

@@ -105,6 +105,9 @@ func TestJobOnIdleFileSystemSpreadsItsDirectories(t *testing.T) {
 				t.Logf("busiest leader over the mean %.2f; longest mkdir %v; directories of %d leaders: %v", ratio, longest, len(counts), counts)
 				require.Less(t, ratio, 3.5, "6 or more with the partitions of an idle file system")
 				require.Less(t, longest, time.Second)
+				if test.parentCount == 1 {
+					require.GreaterOrEqual(t, len(counts), servers*7/8, "the round robin must skip no partition")
+				}
 			})
 		})
 	}
