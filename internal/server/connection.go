@@ -3,6 +3,7 @@ package server
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/server/scheduling"
 )
@@ -12,7 +13,20 @@ type connection struct {
 	// flows has the file systems that the connection has used, the most recent first. They are values, so that a search has
 	// no cache miss per element.
 	flows []clientFlow
+	// unusedStates is the rest of the newest array of states. A collection takes time for each object, and a server has a flow
+	// for each pair of a client and a file system.
+	unusedStates    []flowState
+	announceBacklog func(time.Duration)
 }
+
+// flowState is what a clientFlow points to.
+type flowState struct {
+	client      scheduling.Client
+	listingCost atomic.Int64
+}
+
+// maxFlowArrayLength bounds connection.unusedStates.
+const maxFlowArrayLength = 8
 
 // clientFlow refers to the state of one connection in one file system.
 type clientFlow struct {
@@ -22,20 +36,30 @@ type clientFlow struct {
 	listingCost *atomic.Int64
 }
 
+func (c *connection) addFlow(target *fileSystem) {
+	if len(c.unusedStates) == 0 {
+		c.unusedStates = make([]flowState, min(len(c.flows)+1, maxFlowArrayLength))
+	}
+	state := &c.unusedStates[0]
+	state.client = *target.scheduling.NewClient()
+	state.client.AnnounceBacklog = c.announceBacklog
+	state.listingCost.Store(firstListingCost)
+	c.unusedStates, c.flows = c.unusedStates[1:], append(c.flows, clientFlow{target, &state.client, &state.listingCost})
+}
+
 func (e *exchange) getFlow() clientFlow {
 	conn, target := e.conn, e.replica.fileSystem
 	c, exists := conn.State.(*connection)
 	if !exists {
-		c = new(connection)
+		c = &connection{announceBacklog: conn.AnnounceBacklog}
 		if conn.State = c; !e.isForwarded() {
 			conn.MarkPeer()
 		}
 	}
 	index := slices.IndexFunc(c.flows, func(flow clientFlow) bool { return flow.fileSystem == target })
 	if index < 0 {
-		index, c.flows = len(c.flows), append(c.flows, clientFlow{target, target.scheduling.NewClient(), new(atomic.Int64)})
-		c.flows[index].client.AnnounceBacklog = conn.AnnounceBacklog
-		c.flows[index].listingCost.Store(firstListingCost)
+		index = len(c.flows)
+		c.addFlow(target)
 	}
 	if index > 0 {
 		c.flows[0], c.flows[index] = c.flows[index], c.flows[0]

@@ -38,14 +38,8 @@ type checkpointHeader struct{ Version, Length uint32 }
 // Snapshot is an immutable copy of a partition, which another goroutine may read while the partition changes.
 type Snapshot struct {
 	state    *pb.PartitionCheckpoint
-	sessions []sessionCopy
+	sessions []session
 	Tables   *namespace.Snapshot
-}
-
-// sessionCopy is a session with its own copy of the results.
-type sessionCopy struct {
-	clientID uint64
-	session
 }
 
 // Snapshot copies the partition. The tables are copied on write, and encoding is left to GetState.
@@ -61,14 +55,7 @@ func (p *Partition) Snapshot() *Snapshot {
 			CommandVersion: p.version, Contents: p.tables.GetContentsState(), Generations: p.generations, FlushedRecoveryCount: p.flushedRecoveryCount,
 			Snapshots: p.tables.GetSnapshots(),
 		},
-		sessions: make([]sessionCopy, 0, len(p.sessions.byClient)),
-	}
-	results := make([]storedResult, 0, len(p.sessions.byClient))
-	for clientID, record := range p.sessions.byClient {
-		copied := sessionCopy{clientID, *record}
-		results = append(results, record.results...)
-		copied.results, copied.storage = results[len(results)-len(record.results):], nil
-		snapshot.sessions = append(snapshot.sessions, copied)
+		sessions: p.sessions.copyRecords(),
 	}
 	for _, intent := range p.intents {
 		snapshot.state.Intents = append(snapshot.state.Intents, intent)
@@ -82,12 +69,13 @@ func (p *Partition) Snapshot() *Snapshot {
 // GetState returns the state apart from the tables, in a form that is equal on all replicas.
 func (s *Snapshot) GetState() *pb.PartitionCheckpoint {
 	state := s.state.CloneVT()
-	for _, copied := range s.sessions {
+	for index := range s.sessions {
+		copied := &s.sessions[index]
 		stored := &pb.StoredSession{
 			ClientId: copied.clientID, LowestUnfinishedSequence: copied.lowestUnfinished,
 			LastIndex: copied.lastIndex, LastEpoch: copied.lastEpoch, Watermark: copied.watermark,
 		}
-		for _, result := range copied.results {
+		for _, result := range copied.getResults() {
 			stored.Results = append(stored.Results, &pb.StoredResult{Sequence: result.sequence, Result: result.result.Encode()})
 		}
 		state.Sessions = append(state.Sessions, stored)
@@ -131,8 +119,9 @@ func Read(reader io.Reader) (*Partition, error) {
 		maxSizeBytes: state.MaxSizeBytes, version: state.CommandVersion, generations: state.Generations, flushedRecoveryCount: state.FlushedRecoveryCount,
 	}
 	for _, stored := range state.Sessions {
-		record := &session{
-			lowestUnfinished: stored.LowestUnfinishedSequence, lastIndex: stored.LastIndex, lastEpoch: stored.LastEpoch,
+		record := p.sessions.touch(stored.ClientId, stored.LastIndex)
+		*record = session{
+			clientID: stored.ClientId, lowestUnfinished: stored.LowestUnfinishedSequence, lastIndex: stored.LastIndex, lastEpoch: stored.LastEpoch,
 			watermark: stored.Watermark,
 		}
 		for _, encoded := range stored.Results {
@@ -140,11 +129,10 @@ func Read(reader io.Reader) (*Partition, error) {
 			if err != nil {
 				return nil, fmt.Errorf("read result %d of client %x: %w", encoded.Sequence, stored.ClientId, err)
 			}
-			record.results = append(record.results, storedResult{encoded.Sequence, result})
+			record.window = append(record.window, storedResult{encoded.Sequence, result})
 			record.highestSequence = max(record.highestSequence, encoded.Sequence)
 		}
-		p.sessions.resultCount += len(record.results)
-		putInMap(&p.sessions.byClient, stored.ClientId, record)
+		p.sessions.resultCount += len(record.window)
 	}
 	p.sessions.servedTime = time.Duration(state.ServedNanoseconds)
 	p.restoreNameWatches(state)

@@ -39,7 +39,7 @@ func (a *Applier) decodeAndPrefetch(p *Partition, encoded []byte) error {
 	err := a.decode(encoded)
 	if err == nil && a.mutation.Inode != 0 {
 		p.tables.PrefetchRows(&a.mutation)
-		prefetch.Value(p.sessions.byClient[a.session.ClientId])
+		prefetch.Value(p.sessions.findRecord(a.session.ClientId))
 	}
 	return err
 }

@@ -192,5 +192,5 @@ func (s *script) printState(output *strings.Builder) {
 	for dentry := range p.tables.Dentries() {
 		fmt.Fprintf(output, ", %s = %d", dentry.Name, dentry.Target.Number)
 	}
-	fmt.Fprintf(output, "\n%d intents, %d decisions, %d sessions, %d stored results\n", len(p.intents), len(p.decisions), len(p.sessions.byClient), p.StoredResultCount())
+	fmt.Fprintf(output, "\n%d intents, %d decisions, %d sessions, %d stored results\n", len(p.intents), len(p.decisions), len(p.sessions.records), p.StoredResultCount())
 }

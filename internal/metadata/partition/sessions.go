@@ -23,6 +23,7 @@ type storedResult struct {
 
 // session is the record of one client.
 type session struct {
+	clientID         uint64
 	lowestUnfinished uint64
 	lastIndex        uint64
 	lastEpoch        uint64
@@ -31,40 +32,51 @@ type session struct {
 	watermark uint64
 	// highestSequence bounds the sequences of results, so that a new mutation need not load them from memory.
 	highestSequence uint64
-	// results is sorted by sequence.
-	results []storedResult
-	// storage is the array of which results is a window, unless that is onlyResult.
-	storage []storedResult
-	// onlyResult backs results for a client with one mutation at a time, which saves a cache miss and an object.
-	onlyResult [1]storedResult
+	// window has the results, unless it is nil. storage is nil or the array that contains it.
+	window, storage []storedResult
+	// Otherwise there are inlineCount in onlyResult, which saves a cache miss and an object for a client with one mutation at a time.
+	inlineCount int
+	onlyResult  [1]storedResult
+}
+
+// getResults returns the results, sorted by sequence.
+func (s *session) getResults() []storedResult {
+	if s.window != nil {
+		return s.window
+	}
+	return s.onlyResult[:s.inlineCount]
 }
 
 func (s *session) findResult(sequence uint64) (index int, found bool) {
+	results := s.getResults()
 	if sequence > s.highestSequence {
-		return len(s.results), false
+		return len(results), false
 	}
 	// Sequences rarely have gaps.
-	if len(s.results) == 0 || sequence < s.results[0].sequence {
+	if len(results) == 0 || sequence < results[0].sequence {
 		return 0, false
-	} else if offset := sequence - s.results[0].sequence; offset < uint64(len(s.results)) && s.results[offset].sequence == sequence {
+	} else if offset := sequence - results[0].sequence; offset < uint64(len(results)) && results[offset].sequence == sequence {
 		return int(offset), true
 	}
-	return slices.BinarySearchFunc(s.results, sequence, func(stored storedResult, sequence uint64) int {
+	return slices.BinarySearchFunc(results, sequence, func(stored storedResult, sequence uint64) int {
 		return cmp.Compare(stored.sequence, sequence)
 	})
 }
 
-// makeRoom moves the results to the start of an array of 1.5 to 4 times their length.
-func (s *session) makeRoom() {
-	if length := len(s.results); len(s.storage) <= length*3/2 || len(s.storage) > 4*length {
+// makeRoom moves results to the start of an array of 1.5 to 4 times their length, and returns them.
+func (s *session) makeRoom(results []storedResult) []storedResult {
+	if length := len(results); len(s.storage) <= length*3/2 || len(s.storage) > 4*length {
 		s.storage = make([]storedResult, 2*length)
 	}
-	s.results = s.storage[:copy(s.storage, s.results)]
+	return s.storage[:copy(s.storage, results)]
 }
 
+// sessionTable keeps its records in one array, which a collection scans and a snapshot copies much faster than separate objects.
+// A pointer to one is valid until the next is added or expires. See journal/background-work.md.
 type sessionTable struct {
-	byClient map[uint64]*session
-	epoch    uint64
+	records       []session
+	indexByClient map[uint64]int
+	epoch         uint64
 	// servedTime is the serving time that leaders have recorded in this epoch.
 	servedTime time.Duration
 	// resultCount is the sum of the lengths of all results.
@@ -73,19 +85,28 @@ type sessionTable struct {
 	watermark uint64
 }
 
+// findRecord returns nil if the client has none.
+func (t *sessionTable) findRecord(clientID uint64) *session {
+	if index, found := t.indexByClient[clientID]; found {
+		return &t.records[index]
+	}
+	return nil
+}
+
 // CheckSession returns the stored result or the refusal for a mutation, unless it has yet to be executed.
 func (p *Partition) CheckSession(request *pb.Session) (outcome Outcome, isAnswered bool) {
 	watermark := p.sessions.watermark
-	if record := p.sessions.byClient[request.ClientId]; record != nil {
+	if record := p.sessions.findRecord(request.ClientId); record != nil {
 		if request.Sequence < record.lowestUnfinished {
 			return Outcome{Disposition: SequenceFinished}, true
 		}
+		results := record.getResults()
 		if index, found := record.findResult(request.Sequence); found {
-			return Outcome{Result: record.results[index].result}, true
+			return Outcome{Result: results[index].result}, true
 		}
 		// The lowest unfinished sequence is always admitted, since only its end frees the others.
-		if len(record.results) >= MaxStoredResults && request.Sequence > request.LowestUnfinishedSequence {
-			if finishedCount, _ := record.findResult(request.LowestUnfinishedSequence); len(record.results)-finishedCount >= MaxStoredResults {
+		if len(results) >= MaxStoredResults && request.Sequence > request.LowestUnfinishedSequence {
+			if finishedCount, _ := record.findResult(request.LowestUnfinishedSequence); len(results)-finishedCount >= MaxStoredResults {
 				return Outcome{Disposition: SessionFull}, true
 			}
 		}
@@ -106,7 +127,7 @@ func (p *Partition) StoredResultCount() int { return p.sessions.resultCount }
 // AddsResult reports whether a mutation would add a session or enlarge one. The lowest unfinished sequence of
 // a session does not count, since its result replaces all earlier ones.
 func (p *Partition) AddsResult(request *pb.Session) bool {
-	record := p.sessions.byClient[request.ClientId]
+	record := p.sessions.findRecord(request.ClientId)
 	if record == nil {
 		return true
 	}
@@ -115,7 +136,7 @@ func (p *Partition) AddsResult(request *pb.Session) bool {
 }
 
 // HasSessions reports whether any session has yet to expire.
-func (p *Partition) HasSessions() bool { return len(p.sessions.byClient) > 0 }
+func (p *Partition) HasSessions() bool { return len(p.sessions.records) > 0 }
 
 // GetSessionWatermark returns the lowest observed index for which no request is refused as expired.
 func (p *Partition) GetSessionWatermark() uint64 { return p.sessions.watermark }
@@ -125,10 +146,11 @@ func (p *Partition) GetServedTime() time.Duration { return p.sessions.servedTime
 
 // touch returns the record of a client, which it creates or keeps alive.
 func (t *sessionTable) touch(clientID, index uint64) *session {
-	record := t.byClient[clientID]
+	record := t.findRecord(clientID)
 	if record == nil {
-		record = &session{watermark: t.watermark}
-		putInMap(&t.byClient, clientID, record)
+		putInMap(&t.indexByClient, clientID, len(t.records))
+		t.records = append(t.records, session{clientID: clientID, watermark: t.watermark})
+		record = &t.records[len(t.records)-1]
 	}
 	record.lastIndex, record.lastEpoch = index, t.epoch
 	return record
@@ -139,25 +161,52 @@ func (t *sessionTable) storeResult(request *pb.Session, index uint64, result *na
 	record.lowestUnfinished = max(record.lowestUnfinished, min(request.LowestUnfinishedSequence, request.Sequence))
 	finishedCount, _ := record.findResult(record.lowestUnfinished)
 	t.resultCount += 1 - finishedCount
-	if record.results = record.results[finishedCount:]; len(record.results) == 0 {
-		record.results, record.storage = record.onlyResult[:0], nil
-	} else if len(record.results) == cap(record.results) {
-		record.makeRoom()
+	if results := record.getResults()[finishedCount:]; len(results) == 0 {
+		record.window, record.storage, record.inlineCount = nil, nil, 1
+		record.onlyResult[0] = storedResult{request.Sequence, *result}
+	} else {
+		if len(results) == cap(results) { // That includes onlyResult.
+			results = record.makeRoom(results)
+		}
+		record.window = results
+		position, _ := record.findResult(request.Sequence)
+		record.window = slices.Insert(results, position, storedResult{request.Sequence, *result})
 	}
-	position, _ := record.findResult(request.Sequence)
-	record.results = slices.Insert(record.results, position, storedResult{request.Sequence, *result})
 	record.highestSequence = max(record.highestSequence, request.Sequence)
 }
 
 func (t *sessionTable) age() {
 	t.epoch, t.servedTime = t.epoch+1, 0
-	for clientID, record := range t.byClient {
-		if t.epoch-record.lastEpoch >= SessionEpochCount {
+	for index := len(t.records) - 1; index >= 0; index-- {
+		if record := &t.records[index]; t.epoch-record.lastEpoch >= SessionEpochCount {
 			t.watermark = max(t.watermark, record.lastIndex)
-			t.resultCount -= len(record.results)
-			deleteFromMap(&t.byClient, clientID)
+			t.resultCount -= len(record.getResults())
+			t.removeRecord(index)
 		}
+	}
+	if len(t.records) <= cap(t.records)/2 {
+		t.records = append([]session(nil), t.records...)
 	}
 }
 
-func (t *sessionTable) isExpired(clientID uint64) bool { return t.byClient[clientID] == nil }
+// removeRecord moves the last record to index.
+func (t *sessionTable) removeRecord(index int) {
+	lastIndex := len(t.records) - 1
+	t.indexByClient[t.records[lastIndex].clientID] = index
+	deleteFromMap(&t.indexByClient, t.records[index].clientID)
+	t.records[index] = t.records[lastIndex]
+	t.records = slices.Delete(t.records, lastIndex, lastIndex+1)
+}
+
+// copyRecords returns records that share nothing mutable with the table.
+func (t *sessionTable) copyRecords() []session {
+	records := slices.Clone(t.records)
+	for index := range records {
+		if record := &records[index]; record.window != nil {
+			record.window, record.storage = slices.Clone(record.window), nil
+		}
+	}
+	return records
+}
+
+func (t *sessionTable) isExpired(clientID uint64) bool { return t.findRecord(clientID) == nil }
