@@ -74,6 +74,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [The whole sequence on 1,000 machines](thousand-machines.md)
 - [The peak on 400 servers, with overload and cold starts fixed](peak-on-400-servers.md)
 - [Memory and disk under churn](churn-steady-state.md)
+- [Background work and the slowest calls](background-work.md)
 - [Limits and blocks of clients](client-control.md)
 
 ## Replication and reboots
