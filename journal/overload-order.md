@@ -69,4 +69,5 @@ Below saturation, three alternating runs took 1,061 to 1,111 µs of server CPU p
   A client process at three times its own capacity also times out, in Go's run queue.
 - Released clients state no age and ignore notices. Against overloaded new servers they had 76 timeouts and 5,892 requests/s, and 45 and 7,506 against the earlier ones.
 - A request that is queued at a deposed leader learns that only in its turn.
+- By reading, a transaction that runs for over 15 s can be ended and restarted while its client has other requests in that server's backlog.
 - Not measured: packet delay and loss, and the floods of [fair queueing](fair-queueing.md), which are no longer shed in the sockets.
