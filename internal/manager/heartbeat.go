@@ -143,7 +143,7 @@ func (c *controller) processHeartbeat(conn connection, heartbeat *pb.ServerHeart
 	s.conn, s.heartbeatTime, s.runID, s.sequence = conn, c.clock.Now(), heartbeat.RunId, heartbeat.Sequence
 	s.inheritedSilence, s.startExpiry = 0, 0
 	s.limitUtilizations, result.LimitDivisors = heartbeat.LimitUtilizations, c.limitDivisors
-	s.slowness.syncDelay, s.slowness.schedulingDelay = heartbeat.SyncDelay, heartbeat.SchedulingDelay
+	s.slowness.syncDelay, s.slowness.schedulingDelay, s.slowness.networkDelay = heartbeat.SyncDelay, heartbeat.SchedulingDelay, heartbeat.NetworkDelay
 	s.restarts.observeHeartbeat(s.heartbeatTime, !isSameRun, heartbeat.IsLoading)
 	s.requested = urgencyInstruction // this reply has everything, so no push is needed
 	c.updateLiveness(s)

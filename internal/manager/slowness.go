@@ -17,6 +17,7 @@ const (
 	slowDelayRatio         = 5
 	minSlowSyncDelay       = 100 * time.Millisecond
 	minSlowSchedulingDelay = 25 * time.Millisecond
+	minSlowNetworkDelay    = 50 * time.Millisecond
 	slowHoldDuration       = 5 * time.Second
 	// A throttled server is slow only while it leads. So each relapse within relapseInterval doubles the wait for leaders.
 	relapseInterval   = 10 * time.Minute
@@ -27,8 +28,8 @@ const (
 // slowness is what the managers know about the speed of a server.
 type slowness struct {
 	// The delays are those of the last heartbeat.
-	syncDelay, schedulingDelay *pb.DelaySummary
-	cause                      pb.SlowCause
+	syncDelay, schedulingDelay, networkDelay *pb.DelaySummary
+	cause                                    pb.SlowCause
 	// observationTime is when the server was last found slow, or zero.
 	observationTime time.Duration
 	relapseBackoff  time.Duration
@@ -71,10 +72,13 @@ func (c *controller) findDelayedServers(minimum time.Duration, getDelay func(*se
 // reviewSlowServers runs at every tick.
 func (c *controller) reviewSlowServers() {
 	causes := map[*server]pb.SlowCause{}
+	for _, s := range c.findDelayedServers(minSlowNetworkDelay, func(s *server) *pb.DelaySummary { return s.slowness.networkDelay }) {
+		causes[s] = pb.SlowCause_SLOW_CAUSE_NETWORK
+	}
 	for _, s := range c.findDelayedServers(minSlowSyncDelay, func(s *server) *pb.DelaySummary { return s.slowness.syncDelay }) {
 		causes[s] = pb.SlowCause_SLOW_CAUSE_DISK
 	}
-	// A process that does not run also measures long syncs, so this cause takes precedence.
+	// A process that does not run also measures long syncs and round trips, so this cause takes precedence.
 	for _, s := range c.findDelayedServers(minSlowSchedulingDelay, func(s *server) *pb.DelaySummary { return s.slowness.schedulingDelay }) {
 		causes[s] = pb.SlowCause_SLOW_CAUSE_SCHEDULING
 	}
@@ -102,7 +106,8 @@ func (c *controller) markSlow(s *server, cause pb.SlowCause) {
 		}
 		state.cause = cause
 		c.logger.Warn("server is much slower than the others", "server", s.Record.Name, "cause", cause, "leader_count", len(s.led),
-			"sync_delay", time.Duration(state.syncDelay.GetMeanNanoseconds()), "scheduling_delay", time.Duration(state.schedulingDelay.GetMeanNanoseconds()))
+			"sync_delay", time.Duration(state.syncDelay.GetMeanNanoseconds()), "scheduling_delay", time.Duration(state.schedulingDelay.GetMeanNanoseconds()),
+			"network_delay", time.Duration(state.networkDelay.GetMeanNanoseconds()))
 		c.updatePlacement(s)
 	}
 	state.observationTime = now

@@ -94,6 +94,10 @@ func (d *diagnosis) checkServers() {
 		d.addProblem(LevelDegraded, action{text: "Check each machine for a CPU quota, swapping, stolen CPU time and other processes."},
 			"Servers that are slow because their process often does not run: %d%s. They get no leaders.", len(names), formatNames(names))
 	}
+	if names := d.listServers(func(server *pb.ServerInfo) bool { return server.SlowCause == pb.SlowCause_SLOW_CAUSE_NETWORK }); len(names) != 0 {
+		d.addProblem(LevelDegraded, action{text: "Check each machine's link for errors and other traffic, and its stolen CPU time."},
+			"Servers whose round trips to their peers are much slower than the others': %d%s. They get no leaders.", len(names), formatNames(names))
+	}
 	if names := d.listServers(func(server *pb.ServerInfo) bool { return server.IsStalled && !server.IsDiskFull }); len(names) != 0 {
 		d.addProblem(LevelDegraded, action{text: "Check the disk and the log of each one."},
 			"Servers with a stalled disk: %d%s. Their replicas count as down.", len(names), formatNames(names))

@@ -343,6 +343,8 @@ type ServerHeartbeat struct {
 	SyncDelay *DelaySummary `protobuf:"bytes,55,opt,name=sync_delay,json=syncDelay,proto3" json:"sync_delay,omitempty"`
 	// How late the process runs after a timer expires, unless its own load is the cause. Absent below cluster version 3.
 	SchedulingDelay *DelaySummary `protobuf:"bytes,56,opt,name=scheduling_delay,json=schedulingDelay,proto3" json:"scheduling_delay,omitempty"`
+	// The round trip to the median peer, unless the server's own load is the cause. Absent without recent reads, and below cluster version 4.
+	NetworkDelay *DelaySummary `protobuf:"bytes,57,opt,name=network_delay,json=networkDelay,proto3" json:"network_delay,omitempty"`
 	// ManagerCommand.update_fences. With version 0 it replaces nothing.
 	FenceUpdate *FenceSet `protobuf:"bytes,58,opt,name=fence_update,json=fenceUpdate,proto3" json:"fence_update,omitempty"`
 	// By host: the fraction of the last second in which a limited host used the rate that this server allows it.
@@ -573,6 +575,13 @@ func (x *ServerHeartbeat) GetSyncDelay() *DelaySummary {
 func (x *ServerHeartbeat) GetSchedulingDelay() *DelaySummary {
 	if x != nil {
 		return x.SchedulingDelay
+	}
+	return nil
+}
+
+func (x *ServerHeartbeat) GetNetworkDelay() *DelaySummary {
+	if x != nil {
+		return x.NetworkDelay
 	}
 	return nil
 }
@@ -2428,7 +2437,7 @@ const file_control_proto_rawDesc = "" +
 	"\x0efile_system_id\x18\x01 \x01(\x04R\ffileSystemId\x12#\n" +
 	"\rroute_version\x18\x02 \x01(\x04R\frouteVersion\x12!\n" +
 	"\fopen_version\x18\x03 \x01(\x04R\vopenVersion\x124\n" +
-	"\x16directory_client_count\x18\x04 \x01(\rR\x14directoryClientCount\"\xf4\v\n" +
+	"\x16directory_client_count\x18\x04 \x01(\rR\x14directoryClientCount\"\xb0\f\n" +
 	"\x0fServerHeartbeat\x12-\n" +
 	"\x06server\x18\x01 \x01(\v2\x15.rangefs.ServerRecordR\x06server\x12!\n" +
 	"\fwal_sequence\x18\x02 \x01(\x04R\vwalSequence\x12\x15\n" +
@@ -2461,7 +2470,8 @@ const file_control_proto_rawDesc = "" +
 	"\x0eclean_shutdown\x18x \x01(\v2\x16.rangefs.CleanShutdownR\rcleanShutdown\x124\n" +
 	"\n" +
 	"sync_delay\x187 \x01(\v2\x15.rangefs.DelaySummaryR\tsyncDelay\x12@\n" +
-	"\x10scheduling_delay\x188 \x01(\v2\x15.rangefs.DelaySummaryR\x0fschedulingDelay\x124\n" +
+	"\x10scheduling_delay\x188 \x01(\v2\x15.rangefs.DelaySummaryR\x0fschedulingDelay\x12:\n" +
+	"\rnetwork_delay\x189 \x01(\v2\x15.rangefs.DelaySummaryR\fnetworkDelay\x124\n" +
 	"\ffence_update\x18: \x01(\v2\x11.rangefs.FenceSetR\vfenceUpdate\x12^\n" +
 	"\x12limit_utilizations\x18Z \x03(\v2/.rangefs.ServerHeartbeat.LimitUtilizationsEntryR\x11limitUtilizations\x1aD\n" +
 	"\x16LimitUtilizationsEntry\x12\x10\n" +
@@ -2716,49 +2726,50 @@ var file_control_proto_depIdxs = []int32{
 	39, // 8: rangefs.ServerHeartbeat.clean_shutdown:type_name -> rangefs.CleanShutdown
 	4,  // 9: rangefs.ServerHeartbeat.sync_delay:type_name -> rangefs.DelaySummary
 	4,  // 10: rangefs.ServerHeartbeat.scheduling_delay:type_name -> rangefs.DelaySummary
-	40, // 11: rangefs.ServerHeartbeat.fence_update:type_name -> rangefs.FenceSet
-	29, // 12: rangefs.ServerHeartbeat.limit_utilizations:type_name -> rangefs.ServerHeartbeat.LimitUtilizationsEntry
-	36, // 13: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
-	0,  // 14: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	33, // 15: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	41, // 16: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	42, // 17: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	43, // 18: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
-	9,  // 19: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
-	10, // 20: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
-	8,  // 21: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
-	11, // 22: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	41, // 23: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
-	23, // 24: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
-	7,  // 25: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
-	40, // 26: rangefs.ServerHeartbeatResult.fences:type_name -> rangefs.FenceSet
-	44, // 27: rangefs.ServerHeartbeatResult.incoming_fences:type_name -> rangefs.PeerFence
-	13, // 28: rangefs.ServerHeartbeatResult.limit_divisors:type_name -> rangefs.LimitDivisors
-	30, // 29: rangefs.LimitDivisors.by_host:type_name -> rangefs.LimitDivisors.ByHostEntry
-	33, // 30: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
-	15, // 31: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	45, // 32: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	33, // 33: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	41, // 34: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	31, // 35: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	32, // 36: rangefs.ManagerHeartbeatResult.server_silence_nanoseconds:type_name -> rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
-	42, // 37: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	33, // 38: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	42, // 39: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	42, // 40: rangefs.InventoryReplica.unapplied_assignment:type_name -> rangefs.PartitionAssignment
-	35, // 41: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
-	21, // 42: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	23, // 43: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
-	41, // 44: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
-	43, // 45: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
-	33, // 46: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
-	28, // 47: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
-	28, // 48: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
-	49, // [49:49] is the sub-list for method output_type
-	49, // [49:49] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	4,  // 11: rangefs.ServerHeartbeat.network_delay:type_name -> rangefs.DelaySummary
+	40, // 12: rangefs.ServerHeartbeat.fence_update:type_name -> rangefs.FenceSet
+	29, // 13: rangefs.ServerHeartbeat.limit_utilizations:type_name -> rangefs.ServerHeartbeat.LimitUtilizationsEntry
+	36, // 14: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
+	0,  // 15: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
+	33, // 16: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	41, // 17: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	42, // 18: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	43, // 19: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	9,  // 20: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
+	10, // 21: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
+	8,  // 22: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
+	11, // 23: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
+	41, // 24: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	23, // 25: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
+	7,  // 26: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
+	40, // 27: rangefs.ServerHeartbeatResult.fences:type_name -> rangefs.FenceSet
+	44, // 28: rangefs.ServerHeartbeatResult.incoming_fences:type_name -> rangefs.PeerFence
+	13, // 29: rangefs.ServerHeartbeatResult.limit_divisors:type_name -> rangefs.LimitDivisors
+	30, // 30: rangefs.LimitDivisors.by_host:type_name -> rangefs.LimitDivisors.ByHostEntry
+	33, // 31: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	15, // 32: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
+	45, // 33: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	33, // 34: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	41, // 35: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	31, // 36: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	32, // 37: rangefs.ManagerHeartbeatResult.server_silence_nanoseconds:type_name -> rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
+	42, // 38: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	33, // 39: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	42, // 40: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	42, // 41: rangefs.InventoryReplica.unapplied_assignment:type_name -> rangefs.PartitionAssignment
+	35, // 42: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	21, // 43: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	23, // 44: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
+	41, // 45: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	43, // 46: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	33, // 47: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
+	28, // 48: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
+	28, // 49: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

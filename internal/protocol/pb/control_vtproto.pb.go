@@ -100,6 +100,7 @@ func (m *ServerHeartbeat) CloneVT() *ServerHeartbeat {
 	r.CleanShutdown = m.CleanShutdown.CloneVT()
 	r.SyncDelay = m.SyncDelay.CloneVT()
 	r.SchedulingDelay = m.SchedulingDelay.CloneVT()
+	r.NetworkDelay = m.NetworkDelay.CloneVT()
 	r.FenceUpdate = m.FenceUpdate.CloneVT()
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*ReplicaReport, len(rhs))
@@ -965,6 +966,9 @@ func (this *ServerHeartbeat) EqualVT(that *ServerHeartbeat) bool {
 		return false
 	}
 	if !this.SchedulingDelay.EqualVT(that.SchedulingDelay) {
+		return false
+	}
+	if !this.NetworkDelay.EqualVT(that.NetworkDelay) {
 		return false
 	}
 	if !this.FenceUpdate.EqualVT(that.FenceUpdate) {
@@ -2341,6 +2345,18 @@ func (m *ServerHeartbeat) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xd2
+	}
+	if m.NetworkDelay != nil {
+		size, err := m.NetworkDelay.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.SchedulingDelay != nil {
 		size, err := m.SchedulingDelay.MarshalToSizedBufferVT(dAtA[:i])
@@ -4437,6 +4453,10 @@ func (m *ServerHeartbeat) SizeVT() (n int) {
 		l = m.SchedulingDelay.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.NetworkDelay != nil {
+		l = m.NetworkDelay.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.FenceUpdate != nil {
 		l = m.FenceUpdate.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -6126,6 +6146,42 @@ func (m *ServerHeartbeat) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.SchedulingDelay = &DelaySummary{}
 			}
 			if err := m.SchedulingDelay.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 57:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NetworkDelay", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.NetworkDelay == nil {
+				m.NetworkDelay = &DelaySummary{}
+			}
+			if err := m.NetworkDelay.unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -412,6 +412,8 @@ const (
 	SlowCause_SLOW_CAUSE_DISK SlowCause = 1
 	// The process is often not running, although it has work.
 	SlowCause_SLOW_CAUSE_SCHEDULING SlowCause = 2
+	// The round trips to most of its peers are slow. From cluster version 4.
+	SlowCause_SLOW_CAUSE_NETWORK SlowCause = 3
 )
 
 // Enum value maps for SlowCause.
@@ -420,11 +422,13 @@ var (
 		0: "SLOW_CAUSE_NONE",
 		1: "SLOW_CAUSE_DISK",
 		2: "SLOW_CAUSE_SCHEDULING",
+		3: "SLOW_CAUSE_NETWORK",
 	}
 	SlowCause_value = map[string]int32{
 		"SLOW_CAUSE_NONE":       0,
 		"SLOW_CAUSE_DISK":       1,
 		"SLOW_CAUSE_SCHEDULING": 2,
+		"SLOW_CAUSE_NETWORK":    3,
 	}
 )
 
@@ -3104,11 +3108,12 @@ const file_manager_proto_rawDesc = "" +
 	"\vMemoryState\x12\x17\n" +
 	"\x13MEMORY_STATE_NORMAL\x10\x00\x12\x15\n" +
 	"\x11MEMORY_STATE_HIGH\x10\x01\x12\x1a\n" +
-	"\x16MEMORY_STATE_EXHAUSTED\x10\x02*P\n" +
+	"\x16MEMORY_STATE_EXHAUSTED\x10\x02*h\n" +
 	"\tSlowCause\x12\x13\n" +
 	"\x0fSLOW_CAUSE_NONE\x10\x00\x12\x13\n" +
 	"\x0fSLOW_CAUSE_DISK\x10\x01\x12\x19\n" +
-	"\x15SLOW_CAUSE_SCHEDULING\x10\x02B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x15SLOW_CAUSE_SCHEDULING\x10\x02\x12\x16\n" +
+	"\x12SLOW_CAUSE_NETWORK\x10\x03B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_manager_proto_rawDescOnce sync.Once

@@ -20,7 +20,7 @@ const (
 	// delayWindowCount consecutive windows make a delay persistent. A single pause or sync ends in one window.
 	delayWindowCount = 4
 	maxDelayAge      = 10 * time.Second
-	// A process that uses saturatedCPUShare of its cores causes its own scheduling delay, and syncs of up to
+	// A process that uses saturatedCPUShare of its cores causes its own scheduling and network delays, and syncs of up to
 	// maxSyncInflation times that delay.
 	saturatedCPUShare = 0.5
 	maxSyncInflation  = 5
@@ -34,6 +34,9 @@ type delayCounters struct {
 	timerLateness          time.Duration
 	syncDuration           time.Duration
 	sampleCount, syncCount uint64
+	// roundTripSum has one term for each of roundTripCount windows.
+	roundTripSum   time.Duration
+	roundTripCount uint64
 }
 
 // delayWindow is the mean delay in the window that ended at endTime.
@@ -65,16 +68,16 @@ func (s *delaySeries) summarize(now time.Duration) *pb.DelaySummary {
 }
 
 // delayReport is immutable.
-type delayReport struct{ sync, scheduling *pb.DelaySummary }
+type delayReport struct{ sync, scheduling, network *pb.DelaySummary }
 
 func (r *delayReport) isUrgent() bool {
-	return time.Duration(max(r.sync.GetPersistentNanoseconds(), r.scheduling.GetPersistentNanoseconds())) >= minUrgentDelay
+	return time.Duration(max(r.sync.GetPersistentNanoseconds(), r.scheduling.GetPersistentNanoseconds(), r.network.GetPersistentNanoseconds())) >= minUrgentDelay
 }
 
 // delayMeter turns the counters at the ends of windows into reports.
 type delayMeter struct {
-	previous         delayCounters
-	sync, scheduling delaySeries
+	previous                  delayCounters
+	sync, scheduling, network delaySeries
 }
 
 // endWindow requires a sample since the last call.
@@ -88,7 +91,10 @@ func (m *delayMeter) endWindow(current delayCounters, coreCount int) *delayRepor
 		delay := (current.syncDuration - previous.syncDuration) / time.Duration(syncCount)
 		m.sync.addWindow(delayWindow{current.time, delay, isSaturated && delay < maxSyncInflation*lateness})
 	}
-	return &delayReport{m.sync.summarize(current.time), m.scheduling.summarize(current.time)}
+	if current.roundTripCount != previous.roundTripCount {
+		m.network.addWindow(delayWindow{current.time, current.roundTripSum - previous.roundTripSum, isSaturated})
+	}
+	return &delayReport{m.sync.summarize(current.time), m.scheduling.summarize(current.time), m.network.summarize(current.time)}
 }
 
 func (a *Agent) runDelayMeter(ctx context.Context) {
@@ -98,6 +104,9 @@ func (a *Agent) runDelayMeter(ctx context.Context) {
 		counters.time, counters.syncDuration, counters.syncCount = time.Since(start), syncLatency.GetSum(), syncLatency.GetBuckets().CountAll()
 		if a.Node.GetCPUTime != nil {
 			counters.cpuTime = a.Node.GetCPUTime()
+		}
+		if roundTrip, isMeasured := a.Host.TakeRoundTripTime(minUrgentDelay); isMeasured {
+			counters.roundTripSum, counters.roundTripCount = counters.roundTripSum+roundTrip, counters.roundTripCount+1
 		}
 		return counters
 	}

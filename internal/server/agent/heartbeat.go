@@ -159,6 +159,9 @@ func (l *heartbeatLoop) sendHeartbeat(ctx context.Context, heartbeat *pb.ServerH
 	heartbeat.Subscriptions, heartbeat.AllowsForwarding = l.reporter.listSubscriptions(), l.allowsForwarding.Load()
 	if delays := l.delays.Load(); delays != nil && l.Node.GetClusterVersion() >= schema.Version3 {
 		heartbeat.SyncDelay, heartbeat.SchedulingDelay = delays.sync, delays.scheduling
+		if l.Node.GetClusterVersion() >= schema.Version4 {
+			heartbeat.NetworkDelay = delays.network
+		}
 	}
 	if l.Limits != nil {
 		heartbeat.LimitUtilizations = l.Limits.SampleUtilizations()
