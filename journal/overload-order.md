@@ -37,7 +37,7 @@ Ten servers with a CPU quota of 3.5% of a core each, and `rangefs bench` with 1,
 
 The tester's script, of 100 s, then had no timeout in two runs, against 1,042 beside them. It completed 611 and 634 frames/s against 690, and the read p99 was 6.6 and 6.8 s against 13.6.
 
-With 100 tasks per client, over 65 to 70 s. The log counts at most 200 timeouts.
+With a build of the benchmark that allowed 100 tasks per client, over 65 to 70 s. The log counts at most 200 timeouts.
 
 | | Timeouts | Requests served per second | Refusals per second |
 |---|---|---|---|

@@ -47,7 +47,7 @@ batches and the creates saturated the second core, no server was found slow in s
 
 ## Not covered
 
-A slow or lossy network interface, a disk that is slow only on reads or on a minority of its syncs, a disk below 100 ms, and slow managers.
+A network that is slow only toward clients or without reads, a disk that is slow only on reads or on a minority of its syncs, a disk below 100 ms, and slow managers.
 
 ## Lower minima: not adopted
 
@@ -55,3 +55,24 @@ On 400 real servers, the machines with over 45% of stolen time set the p99, with
 Applied to that run's samples of 2 s, a rule of 5 ms and four times the median would have named 122 servers in 70 s, with 345 onsets; after 10 s of persistence, still 47 with 56.
 Each onset redirects every client of about ten partitions. One run on 40 servers with 4 ms, 2 ms and a factor of 3 named 7 servers in 40 s, and its p99 was within the noise of the
 default's. With the defaults, a disk that was slowed there lost its leaders in 3 s.
+
+## The round trip to peers
+
+[On 400 servers](peak-on-400-servers.md), every call of over 4 s that the probe saw had its leader on one machine, whose network was saturated. Its syncs took 17 ms and its timers were nearly on time, so it kept its leaders.
+Its reads waited 160 to 1,200 ms for their confirmation, against 12 ms elsewhere. That wait is now the third delay, with a minimum of 50 ms. It costs no message.
+
+| Variant, in virtual time with a round trip of 400 ms on one of three servers | Time until it leads nothing |
+|---|---|
+| The median over at least two peers in each window | 3 to 29 s. The fast servers asked only each other, so they had no value, and the cluster's median was the slow server's own. |
+| One fast peer also counts | 2 to 13 s. Readers in lockstep made the slow server ask one peer per window. |
+| **The samples of a single slow peer are kept until a second is asked** | 2 to 5 s in 60 runs |
+
+Two runs of 90 s on the same 400 servers, with a killed server, a zone's cut and return, and a growth storm. The second build also has 25 minutes of other changes, and the machines' speed varies.
+
+| | Before | After |
+|---|---|---|
+| Longest call | 13.0 s | 3.7 s, at the cut |
+| Stat p99; p99.9 (ms) | 197; 1,409 | 113; 319 |
+| Longest call of the probe after the zone's return | 3.7 s | 0.6 s |
+| Servers named as slow | | 14 of 400, with 19 onsets |
+| Busiest server over the mean; elections | 1.35; 3,236 | 1.39; 3,072 |

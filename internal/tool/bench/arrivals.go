@@ -1,23 +1,18 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
 )
 
 // An open loop has at most max(minOutstandingLimit, outstandingPerClient × clients) tasks in progress.
-// Later arrivals wait, and their first call includes that wait. The bound only protects the generator's memory: at
-// the main job's 50 frames/s for each client, it closes the loop once a task takes 2 s.
+// Later arrivals wait, and their first call includes that wait. The minimum keeps the loop of a shard with
+// 1,200 frames/s open until a task takes 2 s.
 const (
-	outstandingPerClient = 100
-	minOutstandingLimit  = 1024
+	outstandingPerClient = 16
+	minOutstandingLimit  = 2400
 )
-
-func (s *Settings) getOutstandingLimit(clientCount int) int {
-	return max(minOutstandingLimit, cmp.Or(s.OutstandingPerClient, outstandingPerClient)*clientCount)
-}
 
 // runClosedLoop keeps one task per client in progress until loadEnd, and waits for the last.
 func (g *generator) runClosedLoop(ctx context.Context) {
@@ -40,7 +35,7 @@ func (g *generator) runOpenLoop(ctx context.Context, start time.Duration) error 
 		return err
 	}
 	defer timer.Close()
-	workers := taskWorkers{limit: make(chan struct{}, g.getOutstandingLimit(g.Clients.Count))}
+	workers := taskWorkers{limit: make(chan struct{}, max(minOutstandingLimit, outstandingPerClient*g.Clients.Count))}
 	defer workers.close()
 	// An arrival that is still waiting for a goroutine at this deadline is skipped.
 	const gracePeriod = time.Second

@@ -70,8 +70,6 @@ type Settings struct {
 	QuotaInodes uint64 `json:"quota_inodes,omitempty"`
 	// ExpectedRate sizes the prefill of a closed loop. If it is zero, a calibration measures the rate.
 	ExpectedRate float64 `json:"expected_rate,omitempty"`
-	// OutstandingPerClient, unless zero, overrides the 100 tasks per client that an open loop has in progress at most.
-	OutstandingPerClient int `json:"outstanding_per_client,omitempty"`
 	// RunID names the run's top directory. The default is Config.StartAt or the current time, with a suffix.
 	RunID string `json:"run_id"`
 }

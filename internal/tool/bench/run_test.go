@@ -152,8 +152,7 @@ func TestOverloadMissesTheLimitsWithoutFailing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		model := newModelCluster()
 		const excessCount = 1000
-		config := newTestConfig(workloadFrames, 0, time.Second)
-		config.Rate = float64(new(Settings).getOutstandingLimit(config.ClientCount) + excessCount)
+		config := newTestConfig(workloadFrames, minOutstandingLimit+excessCount, time.Second)
 		config.OnPhase = func(phase Phase) {
 			if phase == PhaseMeasurement {
 				model.stallEnd = time.Now().Add(5 * time.Second)

@@ -55,15 +55,13 @@ func TestThreeTimesTheCapacityCausesNoCollapse(t *testing.T) {
 	const maxRSSMebibytes = 256
 	// A frame needs 13 to 15 requests. Needless probes and retries add to that, whatever the speed of the machine.
 	const maxRequestsPerFrame = 24.0
-	// The requests of the frames that are unfinished at the end count too, so the run must finish many more than are in progress.
-	const outstandingPerClient = 16
 	harness.RunExclusively(t)
 	cluster := harness.StartCluster(t, localcluster.Config{ServerCount: 3, ManagerCount: 1, CPUs: []int{getLastAllowedCPU(t)}, MaxProcs: 1,
 		ManagerFlags: []string{"--disable-balancing"}})
 	runFrames := func(name string, rate float64, duration time.Duration) *bench.Report {
 		// A new group would count as an election, so the partitions are fixed.
 		settings := bench.Settings{RunID: name, ClientCount: *overloadClientCount, FileSystemCount: 2, Rate: rate, ExpectedRate: 500,
-			Duration: duration, Seed: 1, PartitionThreshold: 100_000_000, OpenPartitions: 6, OutstandingPerClient: outstandingPerClient}
+			Duration: duration, Seed: 1, PartitionThreshold: 100_000_000, OpenPartitions: 6}
 		report, err := bench.Run(t.Context(), bench.Config{Settings: settings, ProcessCount: 1,
 			Client: client.Config{Managers: cluster.Managers(), Timeout: 5 * time.Minute}})
 		require.NoError(t, err)
@@ -76,8 +74,8 @@ func TestThreeTimesTheCapacityCausesNoCollapse(t *testing.T) {
 		return report
 	}
 	capacity := runFrames("closed-loop", 0, *overloadDuration)
-	// The run must be long enough to finish the frames in progress several times.
-	backlogDuration := time.Duration(1+float64(outstandingPerClient**overloadClientCount)/capacity.TasksPerSecond) * time.Second
+	// The open loop has 16 frames per client in progress. The run must be long enough to finish them several times.
+	backlogDuration := time.Duration(1+float64(16**overloadClientCount)/capacity.TasksPerSecond) * time.Second
 	// Larger batches can raise the capacity to nearly the offered rate. The next phase offers three times that.
 	const maxPhaseCount = 3
 	for phase := 1; ; phase++ {
