@@ -378,7 +378,7 @@ func TestReadsShareARequestOnlyUntilItIsSent(t *testing.T) {
 		p := leader.getPeer(c.nodes[1])
 		p.isFlushDue.Store(true) // As during a cycle of the event loop.
 		first, second := startRead(leader.group()), startRead(leader.group())
-		p.flushTask.Run()
+		p.writeFrame()
 		time.Sleep(1500 * time.Microsecond)
 		require.Equal(t, 2*time.Millisecond, c.measureRead(leader.group()))
 		require.NoError(t, errors.Join(<-first, <-second))
@@ -386,16 +386,14 @@ func TestReadsShareARequestOnlyUntilItIsSent(t *testing.T) {
 	})
 }
 
-func TestLowLatencyConfirmationDoesNotWaitForTheEndOfACycle(t *testing.T) {
+func TestLowLatencyConfirmationResponseDoesNotWaitForTheEndOfACycle(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		leader, follower := c.nodes[0], c.nodes[1]
 		c.createGroups(1, c.nodes...)
 		c.waitForQuiescence(c.nodes...)
 		c.network.SetDelay(time.Millisecond, time.Millisecond)
 		leader.preferPeers(follower)
-		for _, p := range []*peer{leader.getPeer(follower), follower.getPeer(leader)} {
-			p.isFlushDue.Store(true) // As during a cycle of the event loop.
-		}
+		follower.getPeer(leader).isFlushDue.Store(true) // As during a cycle of the event loop.
 		require.Equal(t, 2*time.Millisecond, c.measureRead(leader.group()))
 	}, func(c *testCluster) {
 		for _, n := range c.nodes {

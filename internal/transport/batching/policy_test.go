@@ -94,6 +94,7 @@ func TestLowLatencyRequiresIdleTimeAndFewPeers(t *testing.T) {
 		}
 		assert.Equal(t, test.expected, policy.IsLowLatency, name)
 		assert.Equal(t, test.expected, policy.SyncInterval <= lowLatencySyncInterval, name)
+		assert.Equal(t, test.expected, policy.PollInterval <= lowLatencyPollInterval, name)
 		assert.Equal(t, policy.IsBusy && !test.expected, policy.LimitsEntriesInFlight(), name)
 	}
 }

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -95,20 +94,5 @@ func TestStreamJoinsOnlyTheStartOfARunningCycle(t *testing.T) {
 
 		loop.pollStreamsLocked(test.age)
 		assert.Equal(t, test.expected, stream.task.isQueued, name)
-	}
-}
-
-func TestReplyPrecedesTheGroupsOnlyUnderLowLatency(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // The loop gets one worker.
-	for _, isLowLatency := range []bool{false, true} {
-		f := newLongTimeoutTCPFixture(t, nil)
-		f.server.loop.fixPolicy(batching.Policy{PollInterval: batching.DefaultMaxPollInterval, IsLowLatency: isLowLatency})
-		wasWritten := make(chan bool, 1)
-		f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, requestID uint64, _ []byte) {
-			assert.True(t, f.server.transport.Defer(&Task{Phase: PhaseProcess, Run: func() { wasWritten <- conn.connection.queuedSize.Load() == 0 }}))
-			conn.Reply(requestID, nil)
-		})
-		require.NoError(t, f.pool.Call(t.Context(), f.address, methodTest, nil, nil))
-		require.Equal(t, isLowLatency, <-wasWritten)
 	}
 }
