@@ -2,9 +2,77 @@
 
 ## Problem
 
-Three servers on 8 cores missed the latency limits while a third of their CPU time was idle. In a trace of every request, the sync was 7% of a write's time.
-Most of the rest was waiting for the start or the end of a cycle of the [event loop](event-loop.md).
+Three servers on 8 cores missed the latency limits while a third of their CPU time was idle. In a trace of every request at 7,000 frames/s, the sync was 7% of a write's time.
+Most of the rest was waiting for the start or the end of a cycle of the [event loop](event-loop.md): 1.0 ms for the pacing of syncs, 0.7 ms from the end of a sync to the leader's read
+of the acknowledgement, and in the churn 0.8 ms behind the one entry in flight (2.7 ms at the p99).
 
 ## Decision
 
-`Policy.IsLowLatency` shortens those waits while the workers are idle for a quarter of their time, and a poll has two requests for each peer.
+`Policy.IsLowLatency` shortens those waits. Two windows of 100 ms in a row must meet both conditions:
+
+| Condition | Reason |
+|---|---|
+| The workers are idle for a fifth of their time | Saturated, the policy left the CPU time per frame as it was (478 against 476 µs), but raised the write p99 from 40 to 49 ms. The workers' utilization is 76 to 90% there, and 61 to 76% at the highest rate within the limits. |
+| A poll has two requests for each peer, and at least four | Then the further packets and wake-ups are few beside the replies. Forced on at the studio's load, the prototype halved the p99 for 13% more CPU time. |
+
+The prototype asked only for four requests per poll. A studio server at twice the mean load would then have added packets and wake-ups when it could least afford them.
+With 16 peers the policy now needs 160,000 requests/s, which two cores cannot serve. **So it gains nothing in the studio's layout,** and helps small clusters of large servers.
+
+## Method
+
+A temporary build switched its settings every second, in all servers at once, in runs of 170 to 210 s with churn throughout. Each figure is the median over 9 to 20 seconds of that second's p99, in ms.
+The rate was 0.50 to 0.56 of the host's saturated rate. The noise is about 0.7 ms for writes, 0.3 ms for reads and 0.05 cores, and twice that in run 1, whose host had steal time.
+Compare within a run. Runs 3 and 4 have the fixes of the churn's own costs.
+
+| Run | Frames/s | Policy off: write p50; p99, read p50; p99, cores | Policy on, as it was then |
+|---|---|---|---|
+| 1 | 7,059 | 6.3; 12.5, 2.6; 5.8, 5.94 | 3.8; 13.3, 1.5; 5.9, 6.33 |
+| 2 | 6,421 | 4.9; 10.0, 2.0; 3.8, 5.06 | 3.3; 7.9, 1.1; 2.9, 5.68 |
+| 3 | 8,416 | 5.1; 9.5, 2.2; 4.0, 5.82 | 4.0; 8.7, 1.3; 3.3, 6.30 |
+| 4 | 8,485 | not measured | Final: 3.2; 7.6, 1.3; 3.6, 6.41 |
+
+Where it is on, the policy costs 7 to 13% more CPU time.
+
+## What each change gained
+
+The prototype's figures add one change to 65ef5a25, at 10,000 frames/s with churn on a faster host, from 4.5; 7.9 ms for writes, 1.8; 3.1 for reads and 4.84 cores.
+
+| Change | Prototype: write p50; p99, read p50; p99, cores | Beside the other changes |
+|---|---|---|
+| Syncs 0.7 ms apart instead of 1.8 | 3.7; 6.1, 1.8; 2.9, 4.96 | Against 1.2 ms: write p50 3.7 to 3.3 (run 2) |
+| Three entries in flight while busy | 3.8; 6.9, 1.9; 3.4, 5.11 | Write p50 4.4 to 3.8, for 0.1 cores (run 1) |
+| A peer's message starts a cycle | 4.0; 6.5, 1.3; 2.6, 4.66 | Not measured |
+| Peers are polled every 100 µs within a cycle | 4.5; 7.7, 1.7; 3.1, 4.76 | Read p50 1.9 to 1.5 (run 1) |
+| The response to a confirmation is written at once | With the requests: 4.4; 7.3, 1.5; 2.6, 4.95 | With the requests: read p50 2.0 to 1.5 (run 1) |
+| Polls every 200 µs instead of 400 | | Write p99 7.9 to 7.2, 8.7 to 8.4 and 9.2 to 8.7 (runs 2 to 4), for no CPU time |
+
+The prototype had a second epoll set, so that a peer's message started a cycle without the clients. Making the streams urgent descriptors measured the same (run 1), with less code.
+The polls within a cycle end after 2 ms. The prototype's did not, so a flood from one peer could have starved every later phase.
+
+## Not kept
+
+| Option | Result |
+|---|---|
+| Replies and confirmation requests ahead of the groups (c0568106) | Read p99 3.1 against 3.6, but write p50 3.8 against 3.2 and p99 8.4 against 7.6 (run 4). The limit of writes binds first. |
+| Requests in slices of 200 µs, with all later phases between them | Write p99 7.2, but over all seconds 9.5 and 4.5 for reads, against 8.4 and 3.8 for the usual order (run 4) |
+| A sync in every cycle; a due sync in the middle of a cycle | No gain, for 0.1 to 0.15 cores and up to a fifth more context switches (runs 1, 4) |
+| The end of a sync wakes the loop, or its thread runs the groups | No gain (runs 1, 2) |
+| Ticks spread over 100 ms | 0.3 to 0.8 ms of the median second's write p99 in three runs, but none of the p99 over all seconds |
+| Idle workers sleep on a futex; the loop's mutex spins; two more Go processors | No gain (runs 1, 2). The prototype had the first two. |
+| An idle worker takes over when a cycle makes no progress for 200 µs | No gain (run 1) |
+| The poller spins; an idle worker spins for 150 µs | Worse (run 1); no gain, for 0.3 cores (run 3) |
+| A second worker from 150 µs of queued work; from 900 µs | No gain near the limit, though at 2,500 frames/s a write p99 of 4.9 against 6.9 for a third more CPU time (a host with much steal time); 15% less CPU time, and a write p99 of 12.3 against 7.9 (run 2) |
+| One more worker than the server's share of the CPUs | Write p99 14.6 against 9.2, and 70% more waiting for a CPU (run 1) |
+| Scheduler slices of 100 to 400 µs for all threads, the WAL's writer or the poller | Between 0.8 ms better and 0.3 ms worse (runs 2 to 4) |
+| No [spare followers](spare-followers.md) | Write p99 7.6 against 8.7, the same over all seconds, for 0.15 cores (run 3) |
+
+**A loop per core was not built.** Eight servers of one worker each stand in for it: at 11,000 frames/s they needed 5.7 cores instead of 5.0, for the same p99. Each loop would batch a third as much,
+and could not take over from one that waits for a CPU. Every option above that added a runnable thread lost.
+
+## What stands in the way
+
+At the highest rate the servers use 6.3 of 8 cores, and a frame costs 1.5 times what it does saturated.
+
+- **The kernel leaves threads waiting beside idle CPUs.** In a scheduler trace of run 2, 1.85 CPUs were idle on average. Yet 1,280 times per second a runnable thread waited for over 0.5 ms, and 245 times for over 1.5 ms,
+  mostly after a wake-up onto a busy CPU. Another CPU was idle for two thirds or more of that time. The three servers share their CPUs, and this kernel is configured to pack threads onto few of them.
+- **Replies take 29% of the CPU time,** and about 12 of those 29 points wake a client's halted virtual CPU. All applies take 15%, and the log's writer 4%.

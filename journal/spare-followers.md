@@ -36,3 +36,9 @@ had already shared packets with confirmations.
 
 The spare lacks up to 100 ms of acknowledged entries. It cannot win an election alone, so a failover is as before. If the leader's and the first
 follower's disks are both lost, a recovery from the spare loses those entries, where it used to lose about a millisecond of them.
+
+## Whether to keep them
+
+On 40 servers, in three alternating pairs, they saved 5% of the servers' packets and 1.7% of the machines' CPU time, and changed no latency. That is little for the cost above, so they were to go
+if a build without them stayed within 1.05 of 65ef5a25's CPU time per frame at the studio's load. It took 1.033, 1.053 and 1.059 in three alternating pairs, so they stay, narrowly.
+Switched within one run, a frame cost 4.3% more without them, and the write p50 and p99 were 0.4 ms lower.
