@@ -48,7 +48,7 @@ packet, and a frame cost a server 2.1 ms instead of 1.25, and a client 1.0 inste
 | `fsck`: inodes; time; problems | 8.6 million; 11 s; 0 | 11.2 million; 8 s; 0 |
 | Wrong answers | 0 in the run on 40 file systems; the other has no report | 0 |
 
-The second build also has half an hour of other changes, among them the spreading of a client's first reads over the root's replicas, and it ran on other machines. docs/performance.md has its other figures.
+The second build also has half an hour of other changes, among them the spreading of a client's first reads over the root's replicas, and it ran on other machines. Its other figures are [below](#the-second-run-in-full).
 
 1. Every step finishes on 500 machines, but not without errors at this rate. Nothing has run on 1,000.
 2. Large listings no longer starve: 51,988 had no error on servers whose threads waited for a CPU eight times as long as they ran.
@@ -58,3 +58,33 @@ The second build also has half an hour of other changes, among them the spreadin
 Memory grew throughout, from 58 to 94 GB, but so did the connections and the partitions, and the churn lasted only 80 s.
 
 Starting 500 machines took five minutes. All three clusters took 265 core-hours.
+
+## The second run in full
+
+Commit adac6c14, with 350 one-core servers and 3,000 TLS clients. 46,000 frames/s is about what these machines can carry: the clients' machines were 3% idle and the servers' 9%, of which rangefs used a quarter.
+
+| | 40 file systems, 240 s, with the faults below | One new file system, 40 s | Another, on 325 servers, 50 s |
+|---|---|---|---|
+| Frames/s, offered; completed | 46,000; 37,537 | 46,000; 17,901 | 20,000; 20,284 |
+| Calls that timed out (goal: 0) | 4,173 of 114 million, **missed**; none in the first 110 s | 49,829, **missed** | 0 |
+| Stat p50; p99 (ms) | 221; 1,180 | 51; 11,796 | 11; 242 |
+| Create p50; p99, with the clients' backlog (s) | 23; 99 | 17; 52 | 0.018; 0.48 |
+| Round trip under that load, p50; p99 (ms) | 6.7; 79 | 2.7; 48 | 3.0; 44 |
+| Busiest server over the mean (goal: 1.5) | 1.91, **missed** | 2.19, **missed** | 2.50, **missed**; 1.8 in the last 10 s |
+
+On one file system, the five servers of its root partition did not keep up with the connections of 3,000 clients. Beside the first column, 16 more clients
+listed directories of up to 5,000 files 52,000 times, with no error and a longest listing of 4.6 s.
+
+| Step | Result | Goal |
+|---|---|---|
+| 350 servers start and register | 3.3 s | |
+| 40 new file systems, with 1,720 partitions | 3.8 s | |
+| The clients connect, open them and make their directories | 18 s | |
+| 1,005 partitions cross their thresholds together | Last successor after 2.3 s | |
+| A zone of 70 servers is cut off for 25 s | Its partitions stalled for 1.1 s at the median, and 3.4 s at most | 1.5 s, **missed** |
+| The zone returns | Calls took up to 6 s, against 7 s just before | 1 s, **missed** |
+| 25 machines of one zone are destroyed | Their partitions stalled for 1.7 s at the median, and 4.0 s at most | 1.5 s, **missed** |
+| Repair of 886 partitions | 4 s after `--repair-delay` | |
+| `fsck` of 11 million inodes in 4,318 partitions, on one machine for each file system | 8 s; the longest pause was 0.7 s | |
+
+These stalls include the queues of saturated servers: before the first fault, calls took up to 1.1 s.

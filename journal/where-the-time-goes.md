@@ -252,4 +252,4 @@ but that floor is itself 4 times the idle network's. Against the idle network, a
 ## Followed up
 
 The second table's problems have their own entries: the [listings](bugs/window-starves-listings.md), the [4.12](root-hot-spot.md), [memory and disk](churn-steady-state.md), and the [zone's stalls](split-votes.md),
-where the 1.4 s of its return proves to be one slow machine. The run was not repeated; the next was on [500 smaller machines](thousand-machines.md).
+where the 1.4 s of its return proves to be one slow machine. The next runs were on [500 smaller machines](thousand-machines.md), and [again on 400 servers](peak-on-400-servers.md), which has the latest table.

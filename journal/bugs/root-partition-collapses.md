@@ -52,7 +52,8 @@ Whether the handshakes were shed, timed out, or completed and then lost to the 2
 
 Not tried: a longer delay after a shed handshake, the slow peer's failure timeout for a connection whose handshake was slow, and no probes to a follower without a connection. The rule for slow servers also moves the root's leader during the storm, which sends every client to another server.
 
-The 4,173 timeouts on 40 file systems came in two periods, after the zone's return and in the last 50 s. Half of the 642 recorded examples name one partition, and none is a listing. Their cause is unknown.
+The 4,173 timeouts on 40 file systems came in two periods, after the zone's return and in the last 50 s. Half of the 642 recorded examples name one partition, and none is a listing. They fit [refused calls that lose their position](refused-call-loses-its-position.md), but were not repeated on those machines.
+With both later fixes, [400 larger servers](../peak-on-400-servers.md) had no timeout.
 
 ## Test
 
