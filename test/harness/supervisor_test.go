@@ -15,6 +15,10 @@ import (
 const leaksProcessVariable = "RANGEFS_TEST_LEAKS_PROCESS"
 
 func TestMain(m *testing.M) {
+	if os.Getenv(shardFaultVariable) != "" {
+		MainWithShards(m)
+		return
+	}
 	if os.Getenv(leaksProcessVariable) == "" {
 		os.Exit(m.Run())
 	}

@@ -336,6 +336,24 @@ func TestBacklogStarvesNeitherAQuietFileSystemNorTheOldestCalls(t *testing.T) {
 	require.False(t, slices.ContainsFunc(f.running[2*oldCount:], func(r *request) bool { return r.client.fileSystem == &crowded }))
 }
 
+// The flood is older and in the same file system, so only its shares may precede the light client.
+func TestLightClientPassesAFloodWhileSocketsAreLate(t *testing.T) {
+	const floodingCount = 32
+	f := newFixture()
+	var fileSystem FileSystem
+	f.arrival = Arrival{Age: time.Second, ReadDelay: 2 * maxReadDelay}
+	for range floodingCount {
+		f.submit(fileSystem.NewClient(), 1, 4*ClientShare)
+	}
+	light := f.submitLate(&fileSystem, 0)
+	for f.startedCost[light] == 0 {
+		require.True(t, f.isTickDue)
+		f.tick(2*maxBatchLag, 0, false)
+	}
+	require.LessOrEqual(t, slices.IndexFunc(f.running, func(r *request) bool { return r.client == light }), floodingCount*ClientShare)
+	require.Zero(t, f.refusedCount)
+}
+
 // starveClient keeps the server busy with older requests until end.
 func (f *fixture) starveClient(fileSystem *FileSystem, end time.Duration, check func()) {
 	for f.now < end {

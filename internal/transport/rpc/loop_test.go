@@ -1,9 +1,11 @@
 package rpc
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -53,6 +55,33 @@ func TestPacingFollowsTheLoad(t *testing.T) {
 	stop()
 	waitUntil(t, func() bool { return !isPaced() })
 	require.NoError(t, f.callEcho())
+}
+
+// A server's scheduler detects overload by the read delay. The transport itself refuses nothing for it.
+func TestFloodRaisesTheReadDelayAndStarvesNoLightClient(t *testing.T) {
+	const minReadDelay = 100 * time.Millisecond
+	f := newLongTimeoutTCPFixture(t, nil)
+	var lateCount atomic.Int64
+	f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, requestID uint64, _ []byte) {
+		if conn.GetReadDelay() > minReadDelay {
+			lateCount.Add(1)
+		}
+		time.Sleep(time.Millisecond)
+		conn.Reply(requestID, nil)
+	})
+	runClients(t, f, 8*runtime.GOMAXPROCS(0), func(pool *Pool) {
+		calls := make([]*PendingCall, 4*FairShare)
+		for index := range calls {
+			calls[index] = pool.Queue(f.address, methodTest, Bytes(nil), nil)
+		}
+		for _, call := range calls {
+			assert.NoError(t, call.Wait(context.Background(), 0)) // The clients outlast t.Context.
+		}
+	})
+	waitUntil(t, func() bool { return lateCount.Load() > 100 })
+	for range 3 {
+		require.NoError(t, f.callEcho(), "a client with one request at a time")
+	}
 }
 
 func countDescriptors(t *testing.T) int {
