@@ -137,12 +137,21 @@ func (o *operation) send(x *exchange, isQueued bool) error {
 	if x.deadline != 0 {
 		timing.Timeout = min(max(x.deadline-now, router.SilenceTimeout), queuedAttemptTimeout)
 	}
+	timing.Timeout = o.limitToContextDeadline(timing.Timeout)
 	if isQueued {
 		c.caller.Queue(&x.search, now, timing, x.leader, entry, x.method, &x.request, &x.response)
 	} else {
 		c.caller.Start(&x.search, now, timing, x.leader, entry, x.method, &x.request, &x.response)
 	}
 	return nil
+}
+
+// limitToContextDeadline returns the part of timeout that precedes the deadline of o.ctx. It is never zero, which would state no timeout.
+func (o *operation) limitToContextDeadline(timeout time.Duration) time.Duration {
+	if deadline, hasDeadline := o.ctx.Deadline(); hasDeadline {
+		return min(timeout, max(time.Until(deadline), time.Nanosecond))
+	}
+	return timeout
 }
 
 func (o *operation) endMutation(x *exchange) {
@@ -201,7 +210,7 @@ func (o *operation) waitForResult(x *exchange) error {
 		}
 		if age := c.clock.Now() - startedAt; age < timeout && c.getInterruption(o.ctx) == nil {
 			delay := o.prepareRetry(x, outcome.Address, cause, age)
-			if isOverloadRefusal(x, cause) && timeout-age < min(c.clock.Now()-x.search.StartedAt(), minQueuedAttemptTimeout) {
+			if isOverloadRefusal(x, cause) && o.limitToContextDeadline(timeout-age) < min(c.clock.Now()-x.search.StartedAt(), minQueuedAttemptTimeout) {
 				delay = timeout - age // The next attempt would still be in the queue at the timeout, with an unknown outcome.
 			}
 			// The oldest mutation of a session renews it for all.

@@ -217,3 +217,22 @@ func TestRetryAfterABacklogStatesTheAgeOfItsCall(t *testing.T) {
 		require.Equal(t, rpc.Timing{Age: wait, Timeout: DefaultTimeout - wait}, <-timings)
 	})
 }
+
+// A second attempt would still be in the queue at the deadline, with an unknown outcome.
+func TestAttemptStatesTheDeadlineOfItsContext(t *testing.T) {
+	runWithScript(t, nil, func(t *testing.T, f *FileSystem, s *scriptedServer) {
+		const timeout, wait = 2 * time.Second, 1200 * time.Millisecond
+		timings := make(chan rpc.Timing, 8)
+		s.server.Handle(rpc.Method(pb.Method_METHOD_MUTATE), rpc.AllRoles(), func(conn *rpc.ServerConn, requestID uint64, _ []byte) {
+			timings <- rpc.GetTiming(requestID)
+			conn.AnnounceBacklog(timeout)
+			time.AfterFunc(wait, func() { conn.Reply(requestID, &pb.Response{Status: pb.Status_STATUS_OVERLOADED}) })
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		err := f.Unlink(ctx, "a")
+		require.Equal(t, rpc.Timing{Timeout: timeout}, <-timings)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.NotErrorIs(t, err, ErrUnknownOutcome)
+	})
+}

@@ -17,6 +17,7 @@ type connection struct {
 	// for each pair of a client and a file system.
 	unusedStates    []flowState
 	announceBacklog func(time.Duration)
+	isClosed        func() bool
 }
 
 // flowState is what a clientFlow points to.
@@ -42,7 +43,7 @@ func (c *connection) addFlow(target *fileSystem) {
 	}
 	state := &c.unusedStates[0]
 	state.client = *target.scheduling.NewClient()
-	state.client.AnnounceBacklog = c.announceBacklog
+	state.client.AnnounceBacklog, state.client.IsClosed = c.announceBacklog, c.isClosed
 	state.listingCost.Store(firstListingCost)
 	c.unusedStates, c.flows = c.unusedStates[1:], append(c.flows, clientFlow{target, &state.client, &state.listingCost})
 }
@@ -51,7 +52,7 @@ func (e *exchange) getFlow() clientFlow {
 	conn, target := e.conn, e.replica.fileSystem
 	c, exists := conn.State.(*connection)
 	if !exists {
-		c = &connection{announceBacklog: conn.AnnounceBacklog}
+		c = &connection{announceBacklog: conn.AnnounceBacklog, isClosed: conn.IsClosed}
 		if conn.State = c; !e.isForwarded() {
 			conn.MarkPeer()
 		}

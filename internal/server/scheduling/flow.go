@@ -31,6 +31,8 @@ func (l *lightFlow) hasRequests() bool { return !l.fileSystem.light.isEmpty() }
 type Client struct {
 	// AnnounceBacklog, if set before the first request, is told that the client's requests may get no reply for duration. It must not block.
 	AnnounceBacklog func(duration time.Duration)
+	// IsClosed, if set before the first request, reports whether no reply can reach the client. Its queued requests then expire in their turn.
+	IsClosed func() bool
 
 	fileSystem *FileSystem
 	usedShare  atomic.Int64

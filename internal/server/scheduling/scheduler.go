@@ -24,8 +24,9 @@ const (
 	// ClientShare and fileSystemShare bound the cost in progress outside the window.
 	ClientShare     = 16
 	fileSystemShare = 512
-	// defaultTimeout is that of a request that states none. Clients of earlier releases wait so long for an attempt.
-	defaultTimeout = 10 * time.Second
+	// defaultTimeout is that of a request that states none. It expires after 500 ms, as at servers of earlier releases, whose
+	// clients may have a timeout of any length.
+	defaultTimeout = time.Second
 	// A request expires replyMargin before its timeout, or after half of a short one, so that its caller receives the refusal.
 	replyMargin = 1500 * time.Millisecond
 	// expiryInterval separates the searches for expired requests.
@@ -318,7 +319,7 @@ func (s *Scheduler) Dispatch(now time.Duration) {
 		client := t.client
 		s.notices.recordDequeued(t, now)
 		s.mutex.Unlock()
-		if t.usesWindow || t.usesClientShare {
+		if (t.usesWindow || t.usesClientShare) && (client.IsClosed == nil || !client.IsClosed()) {
 			t.job.Start()
 		} else {
 			t.job.Expire()

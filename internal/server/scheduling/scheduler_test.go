@@ -1,7 +1,6 @@
 package scheduling
 
 import (
-	"cmp"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -12,6 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
+
+// clientTimeout is what a request states unless a test sets another.
+const clientTimeout = 10 * time.Second
 
 // fixture is a Scheduler in virtual time, on a server that finishes its requests in the order of their start.
 type fixture struct {
@@ -43,7 +45,7 @@ func (r *request) Expire() {
 }
 
 func newFixture() *fixture {
-	f := &fixture{now: time.Hour, startedCost: map[*Client]int{}}
+	f := &fixture{now: time.Hour, startedCost: map[*Client]int{}, arrival: Arrival{Timeout: clientTimeout}}
 	f.Scheduler = New(Config{
 		MaxQueuedCount: 4096, IsBusy: func() bool { return f.isBusy },
 		RequestDispatch: func() { f.hookCallCount++ }, RequestTick: func() { f.hookCallCount, f.isTickDue = f.hookCallCount+1, true },
@@ -256,7 +258,7 @@ func TestQueueIsBoundedInLengthAndDelay(t *testing.T) {
 // submitLate sends a request of a new client of fileSystem that has waited in its socket, and returns that client.
 func (f *fixture) submitLate(fileSystem *FileSystem, age time.Duration) *Client {
 	client := fileSystem.NewClient()
-	f.arrival = Arrival{Age: age, ReadDelay: 2 * maxReadDelay}
+	f.arrival = Arrival{Age: age, Timeout: clientTimeout, ReadDelay: 2 * maxReadDelay}
 	f.submit(client, 1, 1)
 	return client
 }
@@ -368,17 +370,31 @@ func (f *fixture) starveClient(fileSystem *FileSystem, end time.Duration, check 
 
 // A server that executed requests after their callers' timeouts would, with a long enough backlog, execute no others.
 func TestRequestExpiresJustBeforeItsTimeout(t *testing.T) {
-	for _, timeout := range []time.Duration{0, 4 * time.Second} {
+	for timeout, maxDelay := range map[time.Duration]time.Duration{0: 500 * time.Millisecond, 4 * time.Second: 4*time.Second - replyMargin} {
 		f := newFixture()
 		var fileSystem FileSystem
 		client := fileSystem.NewClient()
 		f.arrival = Arrival{Timeout: timeout, ReadDelay: 2 * maxReadDelay}
-		expiresAt := f.now - f.arrival.ReadDelay + cmp.Or(timeout, defaultTimeout) - replyMargin
+		expiresAt := f.now - f.arrival.ReadDelay + maxDelay
 		f.submit(client, 1, 2*ClientShare)
 		f.starveClient(&fileSystem, expiresAt+expiryInterval, func() { require.True(t, f.now >= expiresAt || f.refusedCount == 0) })
 		require.Equal(t, 2*ClientShare, f.refusedCount)
 		require.Zero(t, client.usedShare.Load())
 	}
+}
+
+func TestQueuedRequestsOfAClosedConnectionDoNotStart(t *testing.T) {
+	f := newFixture()
+	var fileSystem FileSystem
+	client, isClosed := fileSystem.NewClient(), false
+	client.IsClosed = func() bool { return isClosed }
+	f.arrival = Arrival{Timeout: time.Minute, ReadDelay: 2 * maxReadDelay}
+	require.Equal(t, Queued, f.submit(client, 1, 1000))
+	for isClosed = true; f.isTickDue; {
+		f.tick(0, 1000, false)
+	}
+	require.Equal(t, 1000, f.refusedCount)
+	require.Zero(t, client.usedShare.Load()+f.window.used)
 }
 
 func TestWaitingClientHasABacklogNoticeWithoutAGap(t *testing.T) {
@@ -387,7 +403,7 @@ func TestWaitingClientHasABacklogNoticeWithoutAGap(t *testing.T) {
 	client, noticeCount := fileSystem.NewClient(), 0
 	noticeEnd := f.now + noticeInterval + 10*TickInterval
 	client.AnnounceBacklog = func(duration time.Duration) { noticeEnd, noticeCount = f.now+duration, noticeCount+1 }
-	f.arrival = Arrival{ReadDelay: 2 * maxReadDelay}
+	f.arrival = Arrival{Timeout: clientTimeout, ReadDelay: 2 * maxReadDelay}
 	f.submit(client, 1, 1)
 	f.starveClient(&fileSystem, f.now+5*time.Second, func() { require.Less(t, f.now, noticeEnd) })
 	require.Less(t, noticeCount, 6)
