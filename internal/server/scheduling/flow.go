@@ -9,15 +9,50 @@ import (
 // FileSystem is the state of one file system in one Scheduler. The zero value is ready.
 type FileSystem struct {
 	usedShare atomic.Int64
-	// unstartedCount is the length of light.
+	// unstartedCount is the number of requests in light.
 	unstartedCount atomic.Int64
 
 	// Scheduler.mutex guards these. light has the requests that are within the share of their client.
 	turn
-	light       ageQueue
-	lightTurn   lightFlow
-	bulkClients roundRobin[*Client]
+	light        [classCount]lightQueue
+	lightClasses roundRobin[*lightQueue]
+	lightTurn    lightFlow
+	bulkClients  roundRobin[*Client]
 }
+
+// class selects the light queue of a client. The classes of a file system take turns, so none waits for the backlog of another.
+type class uint8
+
+const (
+	// classFresh has the clients whose calls have not waited before they entered the light queue.
+	classFresh class = iota
+	// classBacklogged has those with a request that has waited for their share, or with a call older than maxFreshAge.
+	classBacklogged
+	// classUntimed has those that state no timeout. Their requests expire before they could be the oldest.
+	classUntimed
+	classCount
+
+	// maxFreshAge leaves time for a dial or a redirect.
+	maxFreshAge = time.Second
+)
+
+func classifyArrival(arrival Arrival, isWithinShare bool) class {
+	switch {
+	case arrival.Timeout == 0:
+		return classUntimed
+	case arrival.Age > maxFreshAge || !isWithinShare:
+		return classBacklogged
+	}
+	return classFresh
+}
+
+// lightQueue has the requests of one class in one file system.
+type lightQueue struct {
+	turn
+	ageQueue
+}
+
+func (l *lightQueue) hasRequests() bool { return !l.isEmpty() }
 
 // lightFlow is a file system's turn at the throttle, which it has while it queues a request within a client's share.
 type lightFlow struct {
@@ -25,7 +60,7 @@ type lightFlow struct {
 	fileSystem *FileSystem
 }
 
-func (l *lightFlow) hasRequests() bool { return !l.fileSystem.light.isEmpty() }
+func (l *lightFlow) hasRequests() bool { return l.fileSystem.hasLightRequests() }
 
 // Client is the state of one connection in one file system.
 type Client struct {
@@ -44,8 +79,9 @@ type Client struct {
 	// Scheduler.mutex guards these.
 	turn
 	queue ageQueue
-	// light has its requests in the light queue of the file system.
+	// light has its requests in the light queue of the file system for class.
 	light        []*Ticket
+	class        class
 	isRefillable bool
 	large        largeFlow
 	// waitingSince is the time from which it has had a queued request, and none has left the queue.
@@ -56,27 +92,56 @@ type Client struct {
 // NewClient returns the state of a new client of f.
 func (f *FileSystem) NewClient() *Client { return &Client{fileSystem: f} }
 
+func (f *FileSystem) hasLightRequests() bool { return f.unstartedCount.Load() > 0 }
+
 func (f *FileSystem) hasRequests() bool {
-	if !f.light.isEmpty() {
+	if f.hasLightRequests() {
 		return true
 	}
 	_, exists := f.bulkClients.getNext()
 	return exists
 }
 
+// pushLightLocked keeps the requests of a client in one queue, that of their highest class, so that they start in order.
 func (s *Scheduler) pushLightLocked(t *Ticket) {
-	f := t.client.fileSystem
+	client, f := t.client, t.client.fileSystem
+	if len(client.light) == 0 || t.class > client.class {
+		for _, moved := range client.light {
+			f.light[client.class].remove(moved)
+			f.light[t.class].push(moved)
+		}
+		client.class = t.class
+	}
 	f.unstartedCount.Add(1)
-	f.light.push(t)
-	t.client.light = append(t.client.light, t)
+	f.light[client.class].push(t)
+	f.lightClasses.add(&f.light[client.class])
+	client.light = append(client.light, t)
 	f.lightTurn.fileSystem = f
 	s.lightFlows.add(&f.lightTurn)
 }
 
+// peekLight returns the oldest request of the class whose turn it is. It requires hasLightRequests, as does popLight.
+func (f *FileSystem) peekLight() *Ticket {
+	queue, _ := f.lightClasses.getNext()
+	return queue.peek()
+}
+
 func (f *FileSystem) popLight() *Ticket {
-	t := f.light.pop()
+	queue, _ := f.lightClasses.getNext()
+	t := queue.pop()
+	queue.charge(t.cost)
 	t.forgetLight()
 	return t
+}
+
+// findOldestLight returns the oldest of oldest and the requests in the light queues.
+func (f *FileSystem) findOldestLight(oldest *Ticket) *Ticket {
+	for queue := range f.lightClasses.all {
+		if queue.hasRequests() && queue.peek().isOlderThan(oldest) {
+			oldest = queue.peek()
+		}
+	}
+	return oldest
 }
 
 // forgetLight follows the removal of t from the light queue of its file system.
@@ -89,7 +154,7 @@ func (t *Ticket) forgetLight() {
 
 // popNext requires hasRequests.
 func (f *FileSystem) popNext() *Ticket {
-	if !f.light.isEmpty() {
+	if f.hasLightRequests() {
 		return f.popLight()
 	}
 	client, _ := f.bulkClients.getNext()

@@ -6,8 +6,9 @@
 // so do the clients of each. The window is as large as the server can run without delaying other requests (window.go),
 // so a bulk job gets the spare capacity.
 //
-// Every queue is ordered by the age of the call, so a retry keeps its position. While the server cannot keep up with its sockets,
-// all requests queue (throttle.go). One is refused only if the queue is full, or if its caller is about to stop waiting.
+// Every queue is ordered by the age of the call, so a retry keeps its position. Within a file system, clients without a backlog
+// of their own and those that state no timeout have separate queues, which take turns with the rest (flow.go). While the server cannot keep up
+// with its sockets, all requests queue (throttle.go). One is refused only if the queue is full, or if its caller is about to stop waiting.
 //
 // See journal/fair-queueing.md and journal/overload-order.md.
 package scheduling
@@ -69,6 +70,7 @@ type Ticket struct {
 	sequence                     uint64
 	// index is its position in an ageQueue.
 	index int
+	class class
 	// A request counts either toward the window, or toward the share of its client and perhaps that of its file system.
 	usesWindow, usesClientShare, usesFileSystemShare bool
 }
@@ -174,6 +176,7 @@ func (s *Scheduler) Submit(t *Ticket, job Job, client *Client, cost int, arrival
 	s.lastSequence++
 	t.startedAt, t.expiresAt, t.sequence = sentAt-arrival.Age, sentAt+timeout-min(replyMargin, timeout/2), s.lastSequence
 	t.sentAt, s.earliestExpiry = sentAt, min(s.earliestExpiry, t.expiresAt)
+	t.class = classifyArrival(arrival, t.usesClientShare || client.usedShare.Load()+int64(client.queue.Len())+t.cost <= ClientShare)
 	s.notices.recordQueued(t)
 	s.queuedCount++
 	client.unstartedCount.Add(1)
@@ -293,7 +296,9 @@ func (s *Scheduler) expireLocked(now time.Duration) {
 		return true
 	}
 	for fileSystem := range s.waiting.all {
-		fileSystem.light.removeFunc(expire)
+		for queue := range fileSystem.lightClasses.all {
+			queue.removeFunc(expire)
+		}
 		for client := range fileSystem.bulkClients.all {
 			client.queue.removeFunc(expire)
 			s.refillable = client.markRefillable(s.refillable)
@@ -347,7 +352,7 @@ func (s *Scheduler) selectLocked(now time.Duration) {
 	} else {
 		isLimited := s.limitsFileSystems(now)
 		for flow := range s.lightFlows.all {
-			for flow.hasRequests() && (!isLimited || flow.fileSystem.light.peek().takeFileSystemShare()) {
+			for flow.hasRequests() && (!isLimited || flow.fileSystem.peekLight().takeFileSystemShare()) {
 				s.pushDueLocked(flow.fileSystem.popLight())
 			}
 		}
@@ -373,20 +378,20 @@ func (s *Scheduler) selectThrottledLocked() {
 		if !exists {
 			return
 		}
+		first := flow.fileSystem.peekLight()
 		if s.isOldestNext = !s.isOldestNext; s.isOldestNext {
 			for other := range s.lightFlows.all {
-				if other.hasRequests() && other.fileSystem.light.peek().isOlderThan(flow.fileSystem.light.peek()) {
-					flow = other
-				}
+				first = other.fileSystem.findOldestLight(first)
 			}
 		}
-		fileSystem := flow.fileSystem
-		for client := fileSystem.light.peek().client; len(client.light) > 0; s.throttle.remaining-- {
+		client := first.client
+		for queue := &client.fileSystem.light[client.class]; len(client.light) > 0; s.throttle.remaining-- {
 			t := client.light[0]
-			fileSystem.light.remove(t)
+			queue.remove(t)
 			t.forgetLight()
 			if s.pushDueLocked(t); !s.isOldestNext {
 				flow.charge(t.cost)
+				queue.charge(t.cost)
 			}
 		}
 	}

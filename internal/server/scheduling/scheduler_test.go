@@ -1,6 +1,7 @@
 package scheduling
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -268,7 +269,7 @@ func TestBacklogStartsByTheAgeOfItsCalls(t *testing.T) {
 	var fileSystem FileSystem
 	expected := make([]*Client, 2000)
 	for _, index := range rand.New(rand.NewPCG(1, 1)).Perm(len(expected)) {
-		expected[index] = f.submitLate(&fileSystem, time.Duration(len(expected)-index)*time.Millisecond)
+		expected[index] = f.submitLate(&fileSystem, maxFreshAge+time.Duration(len(expected)-index)*time.Millisecond)
 	}
 	require.Empty(t, f.running)
 	for f.isTickDue {
@@ -343,7 +344,7 @@ func TestLightClientPassesAFloodWhileSocketsAreLate(t *testing.T) {
 	const floodingCount = 32
 	f := newFixture()
 	var fileSystem FileSystem
-	f.arrival = Arrival{Age: time.Second, ReadDelay: 2 * maxReadDelay}
+	f.arrival = Arrival{Age: time.Second, Timeout: clientTimeout, ReadDelay: 2 * maxReadDelay}
 	for range floodingCount {
 		f.submit(fileSystem.NewClient(), 1, 4*ClientShare)
 	}
@@ -354,6 +355,45 @@ func TestLightClientPassesAFloodWhileSocketsAreLate(t *testing.T) {
 	}
 	require.LessOrEqual(t, slices.IndexFunc(f.running, func(r *request) bool { return r.client == light }), floodingCount*ClientShare)
 	require.Zero(t, f.refusedCount)
+}
+
+func TestClientWithinItsShareDoesNotWaitForTheBacklogOfOthers(t *testing.T) {
+	for name, test := range map[string]struct{ bulk, light Arrival }{
+		"backlog at the server":  {Arrival{Timeout: clientTimeout}, Arrival{Timeout: clientTimeout}},
+		"backlog in the clients": {Arrival{Age: 5 * time.Second, Timeout: clientTimeout}, Arrival{Timeout: clientTimeout}},
+		"no stated timeout":      {Arrival{Timeout: clientTimeout}, Arrival{}},
+	} {
+		for _, readDelay := range []time.Duration{0, 2 * maxReadDelay} { // The share of the file system limits the starts, or the throttle.
+			t.Run(fmt.Sprint(name, ", read delay ", readDelay), func(t *testing.T) {
+				const clientCount, lightCount, capacity = 400, 4, 4 * minBatchSize
+				f := newFixture()
+				var fileSystem FileSystem
+				f.isBusy = readDelay == 0
+				f.submit(new(FileSystem).NewClient(), 1, 1)
+				f.submit(fileSystem.NewClient(), 1, 1)
+				f.config.MaxQueuedCount, f.arrival = 1<<20, test.bulk
+				f.arrival.ReadDelay = readDelay
+				bulkClients := make([]*Client, clientCount)
+				for index := range 6 * ClientShare * clientCount {
+					if index < clientCount {
+						bulkClients[index] = fileSystem.NewClient()
+					}
+					f.submit(bulkClients[index%clientCount], 1, 1)
+				}
+				for f.queuedCount > 4*ClientShare*clientCount {
+					f.tick(2*maxBatchLag, capacity, false)
+				}
+				client, queuedCount := fileSystem.NewClient(), f.queuedCount
+				f.arrival = test.light
+				require.Equal(t, Queued, f.submit(client, 1, lightCount))
+				for f.startedCost[client] < lightCount && f.isTickDue {
+					f.tick(2*maxBatchLag, capacity, false)
+				}
+				require.Equal(t, lightCount, f.startedCost[client])
+				require.Greater(t, f.queuedCount, queuedCount-4*capacity)
+			})
+		}
+	}
 }
 
 // starveClient keeps the server busy with older requests until end.
@@ -370,17 +410,33 @@ func (f *fixture) starveClient(fileSystem *FileSystem, end time.Duration, check 
 
 // A server that executed requests after their callers' timeouts would, with a long enough backlog, execute no others.
 func TestRequestExpiresJustBeforeItsTimeout(t *testing.T) {
-	for timeout, maxDelay := range map[time.Duration]time.Duration{0: 500 * time.Millisecond, 4 * time.Second: 4*time.Second - replyMargin} {
+	for _, timeout := range []time.Duration{clientTimeout, 4 * time.Second} {
 		f := newFixture()
 		var fileSystem FileSystem
 		client := fileSystem.NewClient()
-		f.arrival = Arrival{Timeout: timeout, ReadDelay: 2 * maxReadDelay}
-		expiresAt := f.now - f.arrival.ReadDelay + maxDelay
+		f.arrival = Arrival{Age: 2 * maxFreshAge, Timeout: timeout, ReadDelay: 2 * maxReadDelay}
+		expiresAt := f.now - f.arrival.ReadDelay + timeout - replyMargin
 		f.submit(client, 1, 2*ClientShare)
 		f.starveClient(&fileSystem, expiresAt+expiryInterval, func() { require.True(t, f.now >= expiresAt || f.refusedCount == 0) })
 		require.Equal(t, 2*ClientShare, f.refusedCount)
 		require.Zero(t, client.usedShare.Load())
 	}
+}
+
+// A client of an earlier release may have a timeout of any length.
+func TestRequestWithoutATimeoutExpiresAfterHalfASecond(t *testing.T) {
+	f := newFixture()
+	var fileSystem FileSystem
+	f.submit(fileSystem.NewClient(), 1, 1)
+	f.arrival = Arrival{}
+	f.submit(fileSystem.NewClient(), 1, 2000)
+	expiresAt := f.now + 500*time.Millisecond
+	for f.now < expiresAt {
+		require.Zero(t, f.refusedCount)
+		f.tick(2*maxLag, 1, false)
+	}
+	require.NotZero(t, f.refusedCount)
+	require.Zero(t, f.queuedCount)
 }
 
 func TestQueuedRequestsOfAClosedConnectionDoNotStart(t *testing.T) {
@@ -403,7 +459,7 @@ func TestWaitingClientHasABacklogNoticeWithoutAGap(t *testing.T) {
 	client, noticeCount := fileSystem.NewClient(), 0
 	noticeEnd := f.now + noticeInterval + 10*TickInterval
 	client.AnnounceBacklog = func(duration time.Duration) { noticeEnd, noticeCount = f.now+duration, noticeCount+1 }
-	f.arrival = Arrival{Timeout: clientTimeout, ReadDelay: 2 * maxReadDelay}
+	f.arrival = Arrival{Age: 2 * maxFreshAge, Timeout: clientTimeout, ReadDelay: 2 * maxReadDelay}
 	f.submit(client, 1, 1)
 	f.starveClient(&fileSystem, f.now+5*time.Second, func() { require.Less(t, f.now, noticeEnd) })
 	require.Less(t, noticeCount, 6)
