@@ -20,6 +20,8 @@ protected no capacity. On 40 machines, clients that lacked CPU also took their l
 | A request expires 1.5 s before its timeout. | The caller gets a definite refusal with the wait and the queue's length, and the server does no work for callers that have left. |
 | A wait for a reply ends only after the connection has read what has arrived. | A client's own lag is no silence of the server. |
 
+Two regressions followed: [calls whose callers had left](bugs/overloaded-server-executes-abandoned-calls.md), and [light clients](bugs/light-client-waits-for-the-backlog.md).
+
 Deleted: both refusals for the wait in a socket, and the scheduler's 500 ms.
 
 ## Measurements
