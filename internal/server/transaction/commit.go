@@ -91,8 +91,12 @@ func (t *transaction) appendMember(p *plan) {
 	if t.directorySteps == nil {
 		t.directorySteps = map[directoryStepKey]*pb.Step{}
 		t.localSteps = slices.DeleteFunc(t.localSteps, t.absorbStep)
-		for _, remote := range t.shares {
-			remote.steps = slices.DeleteFunc(remote.steps, t.absorbStep)
+		// The first member may claim the keys of its shares after the others have been planned again, which reuses their steps.
+		t.shares = slices.Clone(t.shares)
+		for index, remote := range t.shares {
+			copied := *remote
+			copied.steps = slices.DeleteFunc(slices.Clone(remote.steps), t.absorbStep)
+			t.shares[index] = &copied
 		}
 	}
 	t.members = append(t.members, p)
