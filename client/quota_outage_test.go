@@ -105,8 +105,8 @@ func TestQuotaRefusesNothingThatALostPartitionHasMadeSpaceFor(t *testing.T) {
 		require.NoError(t, u.Truncate(f.ctx, "show/shot/lost/large", 551)) // Its round of reports delays the next one.
 		time.Sleep(300 * time.Millisecond)
 		require.NoError(t, u.Truncate(f.ctx, "show/shot/lost/large", 0))
-		f.check(u.Create(f.ctx, "show/own", 0o644))
 		isolateMajority()
+		require.Less(t, measure(func() { f.createSized(u, "show/own", 449) }), time.Second, "it fits beside the unreported 551 bytes")
 		f.requireSuccessAfterOutage(func() error { return u.Truncate(f.ctx, "show/own", 1000) })
 	})
 }
@@ -242,4 +242,68 @@ func TestKnownBugMovesStarveACallAtTheQuota(t *testing.T) {
 		require.NoError(t, movers.Wait())
 		knownbug.ExpectFailure(t, "quota-stays-reached-in-outage", violation)
 	})
+}
+
+// The tree is empty, but the partition that has emptied it is lost before its report.
+func TestKnownBugCallBelowTheQuotaWaitsForALostPartition(t *testing.T) {
+	runWithLostPartition(t, func(t *testing.T, f *fixture, u user, healthy [2]uint64, lost uint64, isolateMajority func()) {
+		f.moveDirectory(u, healthy[0], "show")
+		f.moveDirectory(u, lost, "show/lost")
+		f.createSized(u, "show/lost/large", 550)
+		f.check(u.Create(f.ctx, "show/own", 0o644))
+		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 1000}))
+		time.Sleep(usageDelay)
+		require.NoError(t, u.Truncate(f.ctx, "show/lost/large", 551)) // Its round of reports delays the next one.
+		time.Sleep(300 * time.Millisecond)
+		require.NoError(t, u.Truncate(f.ctx, "show/lost/large", 0))
+		isolateMajority()
+		err := u.Truncate(f.ctx, "show/own", 1000)
+		if err != nil {
+			require.ErrorIs(t, err, client.ErrUnavailable)
+		}
+		knownbug.ExpectFailure(t, "quota-stays-reached-in-outage", err)
+	})
+}
+
+// The quota's partition is lost after it has announced a new limit, and before it has answered the first query about it.
+func TestKnownBugNewQuotaBlocksGrowthWhileItsPartitionIsLost(t *testing.T) {
+	runWithLostPartition(t, func(t *testing.T, f *fixture, u user, healthy [2]uint64, lost uint64, isolateMajority func()) {
+		f.moveDirectory(u, healthy[1], "other")
+		f.moveDirectory(u, lost, "show")
+		f.createSized(u, "other/file", 10)
+		file := f.check(u.Stat(f.ctx, "other/file")).Inode
+		require.NoError(t, u.Rename(f.ctx, "other/file", "show/file"))
+		time.Sleep(usageDelay)
+		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 1000}))
+		time.Sleep(100 * time.Millisecond)
+		isolateMajority()
+		_, err := u.SetAttrAt(f.ctx, file, "", client.AttributeChange{Fields: client.FieldSize, Size: 11})
+		if err != nil {
+			require.ErrorIs(t, err, client.ErrUnavailable)
+		}
+		knownbug.ExpectFailure(t, "quota-stays-reached-in-outage", err)
+	})
+}
+
+// The partition of the file knows only that the limit was reached. That must not refuse the call, nor may a failed check admit it.
+func TestFailedQuotaCheckDecidesNoCall(t *testing.T) {
+	for size, expected := range map[uint64]error{0: nil, 1000: syscall.EDQUOT} {
+		t.Run(fmt.Sprint(size), func(t *testing.T) {
+			runWithLostPartition(t, func(t *testing.T, f *fixture, u user, healthy [2]uint64, lost uint64, isolateMajority func()) {
+				f.moveDirectory(u, lost, "show")
+				f.moveDirectory(u, healthy[0], "show/shot")
+				require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 1000}))
+				file := f.check(u.Create(f.ctx, "show/shot/file", 0o644)).Inode
+				setSize := func(size uint64) error {
+					return getError(u.SetAttrAt(f.ctx, file, "", client.AttributeChange{Fields: client.FieldSize, Size: size}))
+				}
+				require.NoError(t, setSize(1000))
+				time.Sleep(usageDelay)
+				isolateMajority()
+				require.NoError(t, setSize(size))
+				defer time.AfterFunc(20*time.Second, f.Network.HealAll).Stop()
+				require.ErrorIs(t, setSize(size+1), expected)
+			})
+		})
+	}
 }

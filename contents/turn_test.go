@@ -1,6 +1,7 @@
 package contents_test
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,10 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/contents"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
-// countRequestsPerWriter has writerCount clients overwrite one range once each, at the same time.
-func (f *fixture) countRequestsPerWriter(writerCount int) uint64 {
+const shortLinkDelay = 10 * time.Millisecond
+
+// measureBurst has writerCount clients overwrite one range once each, at the same time.
+func (f *fixture) measureBurst(writerCount int, linkDelay time.Duration) (requestsPerWriter float64, duration time.Duration) {
 	var group sync.WaitGroup
 	var requestCount atomic.Uint64
 	started := make(chan struct{})
@@ -21,22 +25,55 @@ func (f *fixture) countRequestsPerWriter(writerCount int) uint64 {
 		m := f.addMachine(contents.Config{})
 		file := f.open(m)
 		for _, server := range f.Servers() {
-			f.Network.SetLinkDelay(m.host, server.Name, 10*time.Millisecond, 10*time.Millisecond)
+			f.Network.SetLinkDelay(m.host, server.Name, linkDelay, linkDelay)
 		}
 		group.Go(func() {
 			<-started
 			requestCount.Add(m.countRequests(func() { assert.NoError(f.t, jobChanges["write"](f.ctx, file)) }))
 		})
 	}
+	startedAt := time.Now()
 	close(started)
 	group.Wait()
-	return requestCount.Load() / uint64(writerCount)
+	return float64(requestCount.Load()) / float64(writerCount), time.Since(startedAt)
+}
+
+func (f *fixture) countRequestsPerWriter(writerCount int, linkDelay time.Duration) float64 {
+	requestCount, _ := f.measureBurst(writerCount, linkDelay)
+	return requestCount
 }
 
 func TestRequestsOfEachWriterGrowSlowerThanTheCountOfWriters(t *testing.T) {
+	for _, writerCount := range []int{8, 32} {
+		t.Run(fmt.Sprint(writerCount), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				small, large := f.countRequestsPerWriter(writerCount, shortLinkDelay), f.countRequestsPerWriter(4*writerCount, shortLinkDelay)
+				require.LessOrEqual(t, large, 2*small)
+			})
+		})
+	}
+}
+
+// The long delay makes the burst last for many times the longest backoff, as thousands of near writers would.
+func TestKnownBugRequestsOfALongBurstGrowWithTheSquareOfWriters(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
-		const smallCount, largeCount = 32, 128
-		small, large := f.countRequestsPerWriter(smallCount), f.countRequestsPerWriter(largeCount)
-		require.LessOrEqual(t, large, 2*small)
+		const smallCount, largeCount, linkDelay = 16, 64, 200 * time.Millisecond
+		var violation error
+		if small, large := f.countRequestsPerWriter(smallCount, linkDelay), f.countRequestsPerWriter(largeCount, linkDelay); large > 2*small {
+			violation = fmt.Errorf("each of %d writers sends %.0f requests, and each of %d sends %.0f", smallCount, small, largeCount, large)
+		}
+		knownbug.ExpectFailure(t, "many-writers-take-quadratic-time", violation)
+	})
+}
+
+// Unconditional commits, as in 65ef5a25, overlap, so their burst takes about as long as one of them.
+func TestKnownBugWritersOfOneRangeCommitOneAtATime(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const writerCount, maxRoundTripCount = 64, 16
+		var violation error
+		if _, duration := f.measureBurst(writerCount, shortLinkDelay); duration > maxRoundTripCount*2*shortLinkDelay {
+			violation = fmt.Errorf("%d writers take %d round trips", writerCount, duration/(2*shortLinkDelay))
+		}
+		knownbug.RequireFailure(t, "many-writers-take-quadratic-time", violation)
 	})
 }
