@@ -172,3 +172,53 @@ Files with only new tests are omitted. No planted bug was committed.
 | `test/mount/sizes_test.go` | A helper is extracted. | As strict. | Reading |
 | `test/mount/writeback_test.go` | The fake storage has more hooks, and is detached lazily. | The same assertions, but its cleanup no longer fails on a file that is still open. | Reading |
 | `internal/server/rollback_test.go` | `rollBackBeforeCreation` waits 2.5 s of virtual time, not 2 s. | **Changed timing**, with the same assertions. It leaves fewer witnesses of the rollback, but no longer covers a creation at a heartbeat of the following managers. The former timing was not rerun. | Reading |
+
+## Changes after `59348c03`
+
+An independent reviewer, a model, read each removed or altered line of a test up to `ac75afaa`. It had written none of them. Files with only new tests or changed signatures are omitted.
+No planted bug was committed.
+
+| Test | Change | Verdict | Method |
+|---|---|---|---|
+| `TestRequestsOfEachWriterGrowSlowerThanTheCountOfWriters` | 32 and 128 writers replace 8 and 32, and the known issue is removed. | **Narrower, restored.** It fails without the backoff, and with one of at most 30 ms. It has 8 and 32 again, with the same limit, on means that are no longer rounded down. **The bug is only partly fixed**; see below. | Planted bugs |
+| `TestQuotaRefusesNothingThatALostPartitionHasMadeSpaceFor` | The create precedes the outage, and the growth may wait for its end. | **Weaker, partly restored.** The create, and a growth that fits beside the unreported bytes, must succeed within 1 s during the outage. The former growth times out, and is an expected failure. | Runs |
+| `TestFailedCheckDropsOnlyThePlaceholderOfAByteLimit` | Deleted with its code. | **Weaker.** The bug that it guarded against is back, and is an expected failure. The quota tests also passed when a failed check admitted the call, and when it applied the stored flags. `TestFailedQuotaCheckDecidesNoCall` fails for both. | Planted bugs |
+| `TestKnownBugQuotaStaysReachedWhileItsPartitionIsLost` | An ordinary test, in which the partition returns after 20 s. | It forbids `EDQUOT`, but allows a wait. Its new remainder, `TestKnownBugMovesStarveACallAtTheQuota`, showed its bug in 32 of 50 runs. | Runs |
+| `TestOverloadRefusesOnlyBeyondTheFairShareOrAfterALongDelay`, `TestOnlyRequestsOfClientsAreShed` | Deleted with the shedding. | **Weaker, restored.** With a read delay that is always zero, which disables the scheduler's throttle, all tests of `rpc` and `scheduling` passed. `TestFloodRaisesTheReadDelayAndStarvesNoLightClient` fails. `TestLightClientPassesAFloodWhileSocketsAreLate` has the light client. No test of either package covers the server's step between them. The managers have lost the shedding, and no test overloads them. | Planted bug |
+| `TestQueueIsBoundedInLengthAndDelay` | It states a timeout of 1 s. | The same limits for that timeout. The bound of 500 ms now holds only for a request that states none. | Reading |
+| The scheduler's fixture and tests of age | Requests state 10 s, and ages exceed `maxFreshAge`. | As strict for old calls. Fresh clients have their own turns and test. | Reading |
+| `TestRefusedCallKeepsItsPosition` | An ordinary test, whose retry states its age. | As strict, with `TestRetryAfterABacklogStatesTheAgeOfItsCall` for the client's part. | Reading |
+| `TestQueuedHandshakeIsNotRepeatedAtOtherReplicas` | The listeners send notices instead of closing after 3 s. | Stricter for current servers. **Narrower:** servers of 65ef5a25 send no notice, so the former scenario has no test. | Reading |
+| `TestHandshakeOfAnEarlierReleaseIsShedBeforeItsDialTimeout`, `TestEvictionClosesNoHandshake` | A dialer without ALPN; five dialers. | As strict; stricter. | Reading |
+| `test/mount` | It runs in shards. | As strict; see below. | Planted faults |
+| `TestThreeTimesTheCapacityCausesNoCollapse` | It has its own package. | The same limits, seed and 4,096 frames in progress. It still runs alone. | Reading |
+| `TestOverloadMissesTheLimitsWithoutFailing` | The rate follows the generator's higher bound. | As strict: an excess of 1,000 for 976, with the same tolerance. | Reading |
+| `TestChangesThatDoNotConflictDoNotRefuseEachOther` | One round trip replaces one request. | As strict for a refusal, which costs a second round trip. It would miss a parallel request. | Reading |
+| `TestFailedWriteAtTheEndLosesNoWriteOfAnotherFile`, half of `TestWriteAtTheEndReplacesNoBytesOfAnotherClient` | Deleted with `File.WriteAtEnd`. | They required the loss that `TestInvisibleAppendSurvivesALaterAppendOfAnotherMount` now forbids. | Reading |
+| `TestMostlyUnreferencedObjectIsRewritten`, `TestReadHasOneVersionOfAFileWithSeveralPagesOfExtents` | The size includes the trailer; the reader opens read-only. | As strict. | Reading |
+| The expected failures of abandoned writes, reused objects and `access(2)` | Ordinary tests. | Stricter. Each has its former scenario or a longer one. | Reading |
+| `TestKnownBugInvisibleRenameIsSkipped` | It pauses the mount. | Stricter: its former scenario must pass, except for a rename of over 1 s. | Reading |
+| `TestRenameOf32BitProgramIsNotSkipped` | A helper is extracted. | Stricter: the program must print nothing. | Reading |
+
+### Writers of one range
+
+In virtual time. Each cell has the requests of one writer.
+
+| Round trip | 8 writers | 16 | 32 | 64 | 128 | 512 |
+|---|---|---|---|---|---|---|
+| 20 ms | 6 to 8 | | 11 to 13 | | 18 to 19 | 37 |
+| 20 ms, without the backoff | | | 46 | | 189 | |
+| 400 ms | | 14 to 15 | | 44 to 46 | | |
+
+The last row exceeds the test's limit of twice the requests for four times the writers. At 20 ms, 64 writers take 143 to 174 round trips. Each of the two is now an expected failure and a known issue.
+
+### Shards
+
+Each of the 361 tests of `test/mount` was changed to print its name and skip. With `GOMAXPROCS` of 4, 8, 12, 16 and 32, which give one to four shards, the names equalled those of the source,
+each once. A failure, a panic, `SIGKILL`, `os.Exit(0)` and a timeout in each of four shards made the binary exit with 1, and a panic failed `go test`. `TestShardsRunEachTestOnceAndReportEachFault`
+keeps the check of the names and of the first three faults.
+
+### Races and repetitions
+
+The changed packages of the client, the transport, access, replication, the server, the manager and the state machines ran under the race detector, with `GOMAXPROCS=1`. It found
+[one race](bugs/claim-reads-steps-of-other-mutations.md). Each new test passed 50 times, or 20 times in `test/mount` and `test/e2e`, on a machine with a load of 60 to 200 on 32 cores.

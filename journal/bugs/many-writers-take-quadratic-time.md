@@ -33,3 +33,4 @@ so their total grows with the square again, at a far lower rate. A queue of turn
 ## Test
 
 `TestRequestsOfEachWriterGrowSlowerThanTheCountOfWriters`: each of 32 writers sends 12 or 13 requests, and each of 128 sends 18 or 19.
+It also compares 8 writers with 32. `TestKnownBugWritersOfOneRangeCommitOneAtATime` and `TestKnownBugRequestsOfALongBurstGrowWithTheSquareOfWriters` show what remains.
