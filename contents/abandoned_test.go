@@ -216,6 +216,31 @@ func TestBusyFileDoesNotStarveADistantClient(t *testing.T) {
 	})
 }
 
+func TestBusyFileDoesNotStarveAWriteAtTheEnd(t *testing.T) {
+	for name, timeout := range map[string]time.Duration{"write": 500 * time.Millisecond, "truncation": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				m := f.addMachine(contents.Config{})
+				distant, near := f.open(m), f.open(f.observer)
+				f.commit(distant, "header", 0)
+				for _, server := range f.Servers() {
+					f.Network.SetLinkDelay(m.host, server.Name, 200*time.Millisecond, 200*time.Millisecond)
+				}
+				ctx, cancel := context.WithCancel(f.ctx)
+				var group sync.WaitGroup
+				defer group.Wait()
+				defer cancel()
+				group.Go(func() {
+					for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
+						assert.NoError(t, errors.Join(jobChanges[name](f.ctx, near), jobChanges["write"](f.ctx, near)))
+					}
+				})
+				require.NoError(t, distant.TryWriteAt(f.withTimeout(timeout), []byte("end"), int64(len("header"))))
+			})
+		})
+	}
+}
+
 func TestChangesThatDoNotConflictDoNotRefuseEachOther(t *testing.T) {
 	for _, name := range []string{"write", "append"} {
 		t.Run(name, func(t *testing.T) {

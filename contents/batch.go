@@ -99,8 +99,8 @@ type batch struct {
 	isIncomplete bool
 	// isLocked is set if a write was made under a lock.
 	isLocked bool
-	// expectedChangeCount, unless it is nil, must be inodeState.externalChangeCount at the commit.
-	expectedChangeCount *uint64
+	// requiresHole is set if the commit must replace no extent. The batch has one segment.
+	requiresHole bool
 	// departures has the writers that no longer wait for the commit. The key of a kindMerge is nil.
 	departures map[*handle]*departure
 	// isOverdue is set once CommitChanges has returned before the commit of this kindMerge.

@@ -339,13 +339,15 @@ func TestWriteAtTheEndReplacesNoBytesOfAnotherClient(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		file, other := f.open(f.addMachine(contents.Config{})), f.open(f.observer)
 		f.commit(file, "bdcce", 0)
-		changeCount := file.GetExternalChangeCount()
-		f.commit(other, "f", 5)
-		require.ErrorIs(t, file.TryWriteAt(f.ctx, []byte("g"), 5, changeCount), syscall.EUCLEAN)
+		f.commit(other, "\x00", 5)
+		require.ErrorIs(t, file.TryWriteAt(f.ctx, []byte("g"), 5), syscall.EUCLEAN)
 		require.NoError(t, file.Refresh(f.ctx)) // A refresh between the caller's check and its write must not hide the change.
-		require.ErrorIs(t, file.TryWriteAt(f.ctx, []byte("g"), 5, changeCount), syscall.EUCLEAN)
-		require.NoError(t, errors.Join(file.TryWriteAt(f.ctx, []byte("g"), file.Info().Size(), file.GetExternalChangeCount()), file.Close(f.ctx)))
-		require.Equal(t, "bdccefg", f.readCommitted())
+		require.ErrorIs(t, file.TryWriteAt(f.ctx, []byte("g"), 5), syscall.EUCLEAN)
+		require.NoError(t, file.TryWriteAt(f.ctx, []byte("g"), file.Info().Size()))
+		f.commit(other, "j", 9)
+		require.ErrorIs(t, file.TryWriteAt(f.ctx, []byte("hik"), 7), syscall.EUCLEAN)
+		require.NoError(t, errors.Join(file.TryWriteAt(f.ctx, []byte("hi"), 7), file.Close(f.ctx)))
+		require.Equal(t, "bdcce\x00ghij", f.readCommitted())
 	})
 }
 

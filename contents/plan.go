@@ -17,19 +17,18 @@ const maxDigestFetches = 2
 type conditions struct {
 	view *view
 	// departures has those of the batch, and bases their bases.
-	departures          map[*handle]*departure
-	bases               map[*departure]*view
-	isLocked            bool
-	verifyLocks         func(context.Context) error
-	externalChangeCount uint64
-	isContended         bool
+	departures  map[*handle]*departure
+	bases       map[*departure]*view
+	isLocked    bool
+	verifyLocks func(context.Context) error
+	isContended bool
 }
 
 // getConditions requires mutex.
 func (c *commit) getConditions() conditions {
 	current := conditions{
 		view: c.view, departures: maps.Clone(c.batch.departures), isLocked: c.batch.isLocked || c.lockCount > 0, verifyLocks: c.verifyLocks,
-		externalChangeCount: c.externalChangeCount, isContended: c.isContended || c.conflictCount > 0,
+		isContended: c.isContended || c.conflictCount > 0,
 	}
 	for _, d := range current.departures {
 		if current.bases == nil {
@@ -69,15 +68,18 @@ func (c *commit) planChange(ctx context.Context, current conditions) (*plan, err
 	if b.kind == kindExtents {
 		return p, nil
 	}
-	if b.expectedChangeCount != nil && *b.expectedChangeCount != current.externalChangeCount {
-		return nil, syscall.EUCLEAN
+	// While an attempt is unresolved, v may have its extents, and the change applies only to the version that was checked.
+	if b.requiresHole && c.unresolvedVersion == nil {
+		if err := c.requireHole(v, b.segments[0].offset, b.end); err != nil {
+			return nil, err
+		}
 	}
 	err := c.planWrites(ctx, p)
 	if err == nil && len(current.departures) > 0 {
 		err = c.restrictAbandonedWrites(p, current)
 	}
 	// The other plans depend on the whole version.
-	if err == nil && !current.isLocked && b.kind != kindMerge && b.expectedChangeCount == nil && c.unresolvedVersion == nil {
+	if err == nil && !current.isLocked && b.kind != kindMerge && c.unresolvedVersion == nil {
 		err = c.addTolerance(p, current.isContended)
 	}
 	return p, err
@@ -126,6 +128,14 @@ func (c *commit) requireExtents(v *view, start, end uint64) error {
 		return cmp.Or(c.fetchExtents(c.fileSystem.lifetime, offset), errRepeat)
 	}
 	return nil
+}
+
+// requireHole is requireExtents, and then fails with EUCLEAN if v has an extent from start up to end.
+func (c *commit) requireHole(v *view, start, end uint64) error {
+	if err := c.requireExtents(v, start, end); err != nil || len(v.extents.intersect(start, end)) == 0 {
+		return err
+	}
+	return syscall.EUCLEAN
 }
 
 // mergeSegments sets uploads to the ranges of a kindMerge within the size of v, as v has them, with the changed bytes.

@@ -102,11 +102,11 @@ func (f *File) CommitChanges(ctx context.Context) {
 	}
 }
 
-// TryWriteAt commits up to 8 MiB after the buffered writes, unless another client has changed the file since
-// [File.GetExternalChangeCount] returned changeCount. It then fails with EUCLEAN, has no effect, and has refreshed the view.
-// The caller must get changeCount before it reads what the write depends on.
-func (f *File) TryWriteAt(ctx context.Context, data []byte, offset int64, changeCount uint64) error {
-	b := &batch{kind: kindWrite, expectedChangeCount: &changeCount, reservedBytes: int64(len(data))}
+// TryWriteAt commits up to 8 MiB after the buffered writes, if their range is a hole or past the end. Otherwise it fails with
+// EUCLEAN and has no effect. Written zeros are no hole. The caller must refresh the view first, or bytes that another client has
+// removed count too.
+func (f *File) TryWriteAt(ctx context.Context, data []byte, offset int64) error {
+	b := &batch{kind: kindWrite, requiresHole: true, reservedBytes: int64(len(data))}
 	err := f.checkWrite(data, offset)
 	if len(data) > objectLength {
 		err = fmt.Errorf("data has %d bytes, more than %d: %w", len(data), objectLength, syscall.EINVAL)

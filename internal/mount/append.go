@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"bytes"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -71,29 +70,18 @@ func (s *systemCall) readSubmittedFlags(threadID uint32) (flags uint64, isKnown 
 // writeAtKernelSize serves an ambiguous write to a locked file. If it would overwrite bytes of another mount, the kernel
 // learns their end and the caller gets EINTR. The offset of the repeated call is then right for both kinds of write.
 func (f *fileSystem) writeAtKernelSize(ctx context.Context, c call, w *writer, target *contents.File, data []byte, offset uint64) error {
-	for {
-		if err := target.Refresh(ctx); err != nil {
-			return err
-		}
-		// Another thread can refresh the view at any time, so changeCount must not be newer than size.
-		changeCount := target.GetExternalChangeCount()
-		size := target.Info().Attributes.Size
-		if size > offset {
-			stored, err := f.readContents(ctx, w.file, make([]byte, len(data)), offset, false)
-			if err != nil {
-				return err
-			}
-			if bytes.Count(stored, []byte{0}) < len(stored) {
-				w.file.kernelSizes.recordWrite(size) // A lock may be raising the size further.
-				f.raiseSizeBesideRead(c.nodeID, size)
-				return syscall.EINTR
-			}
-		}
-		// A buffered write would learn of a conflict too late for EINTR. See journal/bugs/hidden-write-at-the-end-is-lost.md.
-		if err := target.TryWriteAt(ctx, data, int64(offset), changeCount); isTemporaryError(err) {
-			return errWriteUncommitted
-		} else if !errors.Is(err, syscall.EUCLEAN) {
-			return err
-		}
+	if err := target.Refresh(ctx); err != nil {
+		return err
 	}
+	// A buffered write would learn of a conflict too late for EINTR. See journal/bugs/hidden-write-at-the-end-is-lost.md.
+	err := target.TryWriteAt(ctx, data, int64(offset))
+	if isTemporaryError(err) {
+		return errWriteUncommitted
+	} else if !errors.Is(err, syscall.EUCLEAN) {
+		return err
+	}
+	size := target.Info().Attributes.Size
+	w.file.kernelSizes.recordWrite(size) // A lock may be raising the size further.
+	f.raiseSizeBesideRead(c.nodeID, size)
+	return syscall.EINTR
 }

@@ -26,7 +26,7 @@ These cheaper ways were rejected on paper:
 
 ## Fix
 
-Each such write is committed within its call, on the condition of the version that it has read. That path existed for files with other writers. `WriteAtEnd` and its
+Each such write is committed within its call, on the condition that [its range has no extent](invisible-append-overwrites-zeros.md). That path existed for files with other writers. `WriteAtEnd` and its
 special batches are deleted.
 
 ## Cost

@@ -6,7 +6,7 @@ A developer, a model.
 
 ## Symptom
 
-If the mount cannot read the caller's system call, the append stays at the kernel's size where it overwrites only zeros, or lies past
+If the mount cannot read the caller's system call, the append stays at the kernel's size where it fills a hole, or lies past
 another mount's truncation.
 
 ## Cause
@@ -26,4 +26,4 @@ None.
 
 ## Test
 
-`TestKnownBugInvisibleAppendMissesTruncation`.
+`TestInvisibleAppendMissesTruncation`.

@@ -73,6 +73,14 @@ func TestAppendFlagOfInvisibleCallerFollowsSizeChanges(t *testing.T) {
 	requireText(t, expected, file.Name())
 }
 
+func TestInvisibleAppendKeepsZerosOfOtherAppend(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
+	require.NoError(t, errors.Join(writeDurably(otherPath, os.O_APPEND, "\x00\x00a"), appendWithFlag(file, "b"), file.Close()))
+	requireText(t, "\x00\x00ab", otherPath)
+}
+
 func TestLockLowersKernelSize(t *testing.T) {
 	f := startFixture(t)
 	require.NoError(t, lockAfterTruncations(t, f.mount().Path("spool"), f.mount().Path("spool")))
