@@ -104,21 +104,40 @@ func (f *fileSystem) needsLookupForACL(nodeID uint64) bool {
 	return !found || directory.ACLID != 0
 }
 
-// checkIgnoredACL fails the GETATTR of access(2) or chdir(2) with EACCES if an ACL that the kernel ignores denies the call.
+// checkIgnoredACL fails a GETATTR with EACCES if an ACL that the kernel ignores denies the permission check that follows it. No other
+// request need follow: not for access(2) or chdir(2), nor for the search of a directory before "." or "..".
 func (f *fileSystem) checkIgnoredACL(c call, number uint64, attributes *nodeAttributes) error {
 	if f.hasACLs || attributes.ACLID == 0 {
 		return nil
 	}
 	current, _ := c.readSystemCall()
-	required := current.getTestedPermission()
-	if required == 0 {
+	required, check := current.getTestedPermission(), checkUnknown
+	if p := c.thread.plan; p != nil && !p.mayBeMisplaced {
+		check = p.check
+	}
+	if check == checkStart || check == checkSearch {
+		required = inode.PermissionExecute
+	} else if required == 0 {
 		return nil
 	}
 	err := c.checkPermission(number, attributes, required)
-	if p := c.thread.plan; err != nil && attributes.IsDirectory() && (p == nil || p.check != checkResult || p.mayBeMisplaced) {
-		return c.checkPermission(number, attributes, inode.PermissionExecute) // The path may only lead through it.
+	if err != nil && attributes.IsDirectory() && check == checkUnknown && !f.isPathWithoutNames(c, current, number) {
+		err = c.checkPermission(number, attributes, inode.PermissionExecute) // The path may only lead through it.
+	}
+	if err != nil {
+		f.setPlan(c, nil) // The call ends, so the next GETATTR is sure to start another.
 	}
 	return err
+}
+
+// isPathWithoutNames reports whether the only path of current ends where it enters the mount, at the inode number. So does an empty one.
+func (f *fileSystem) isPathWithoutNames(c call, current systemCall, number uint64) bool {
+	paths := current.readPaths(c.threadID)
+	if len(paths) != 1 {
+		return false
+	}
+	entry, err := f.findEntry(c.threadID, paths[0])
+	return err == nil && entry.number == number && len(entry.names) == 0
 }
 
 // getKernelMode returns the mode for a reply. The kernel opens a special file without a request, so if it ignores

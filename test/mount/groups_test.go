@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -194,6 +195,40 @@ func TestAccessObeysACLWithNoACL(t *testing.T) {
 		command := exec.CommandContext(t.Context(), "true")
 		command.Dir, command.SysProcAttr = m.Path("secret"), &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: 2, Gid: 2}}
 		require.ErrorIs(t, command.Run(), syscall.EACCES, options)
+	}
+}
+
+func TestChecksWithoutALookupObeyACLWithNoACL(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	createDeniedTree(t, f)
+	m := f.mount("-o", "noacl")
+	acl := client.ACL{
+		{Tag: client.TagOwner, Permissions: 7}, {Tag: client.TagUser, ID: 2, Permissions: 1}, {Tag: client.TagOwningGroup, Permissions: 5},
+		{Tag: client.TagMask, Permissions: 5}, {Tag: client.TagOther, Permissions: 5},
+	}
+	require.NoError(t, unix.Setxattr(f.mount().Directory, inode.AccessACLXattr, acl.Encode(), 0))
+	writeFile(t, m.Path("file"), "")
+	root, secret := int(openFile(t, m.Directory, unix.O_PATH).Fd()), int(openFile(t, m.Path("secret"), unix.O_PATH).Fd())
+	calls := map[string]func() error{
+		"empty path":  func() error { return unix.Faccessat2(root, "", unix.R_OK, unix.AT_EACCESS|unix.AT_EMPTY_PATH) },
+		"mount point": func() error { return unix.Faccessat2(unix.AT_FDCWD, m.Directory, unix.R_OK, unix.AT_EACCESS) },
+		"dot":         func() error { return unix.Faccessat2(root, "secret/.", unix.F_OK, unix.AT_EACCESS) },
+		"dot-dot":     func() error { return tryOpen(m.Directory+"/secret/../file", os.O_RDONLY) },
+		"first dot":   func() error { return unix.Fstatat(secret, ".", new(unix.Stat_t), 0) },
+	}
+	for name, call := range calls {
+		runAs(t, 1, 1, nil, func() {
+			for range 100 { // The mount caches a directory that many paths cross.
+				require.NoError(t, call(), name)
+			}
+		})
+		runAs(t, 2, 2, nil, func() {
+			for range 3 { // No request separates a refused call from its repetition.
+				assert.ErrorIs(t, call(), syscall.EACCES, name)
+			}
+			require.NoError(t, errors.Join(unix.Fstat(secret, new(unix.Stat_t)), unix.Fstatat(root, "./secret", new(unix.Stat_t), 0)), name)
+		})
 	}
 }
 
