@@ -104,6 +104,7 @@ func (p *PendingCall) Wait(ctx context.Context, timeout time.Duration) error {
 		case <-contextDone:
 			c.stopTimer(timeout)
 			if !c.withdraw() {
+				c.conn.recordAbandonedCall(ctx.Err())
 				return p.abandon(ctx.Err())
 			}
 		}

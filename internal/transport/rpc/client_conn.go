@@ -42,6 +42,8 @@ type clientConn struct {
 	lastSlowResponse atomic.Pointer[time.Time]
 	// backlog is the server's last AnnounceBacklog, or nil.
 	backlog atomic.Pointer[backlogNotice]
+	// cancelledAt is the last time at which a caller cancelled its call during a backlog, or nil.
+	cancelledAt atomic.Pointer[time.Time]
 	// isReading is set during a batch. batchDone, if set, is closed at its end.
 	isReading atomic.Bool
 	batchDone atomic.Pointer[chan struct{}]
@@ -131,7 +133,7 @@ func (c *clientConn) submit(pending *call, request Message) error {
 }
 
 func (c *clientConn) queueRequestLocked(established *connection, pending *call, request Message) error {
-	requestID := encodeRequestID(pending.requestID, pending.timing)
+	requestID := encodeRequestID(pending.requestID, c.getStatedTiming(pending.timing))
 	err := established.queueFrame(frameHeader{kind: frameRequest, code: uint8(pending.method), requestID: requestID}, request)
 	if err == nil {
 		pending.mayExecute = true

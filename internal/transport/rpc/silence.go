@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -42,6 +43,25 @@ func (c *clientConn) handlePong(pong frame) {
 // so a backlog that exceeds their timeout would otherwise give the server nothing but requests to refuse.
 func (c *clientConn) wouldExpireInBacklog(remaining, timeout time.Duration) bool {
 	return c.getAnnouncedBacklog() > 0 && remaining < min(c.backlog.Load().duration, timeout/2)
+}
+
+// cancellationMemory is the time after a cancellation during a backlog for which the requests of a connection state no timeout.
+const cancellationMemory = 5 * time.Second
+
+// recordAbandonedCall is called with the error of a context that has ended before its call.
+func (c *clientConn) recordAbandonedCall(cause error) {
+	if errors.Is(cause, context.Canceled) && c.getAnnouncedBacklog() > 0 {
+		c.cancelledAt.Store(new(time.Now()))
+	}
+}
+
+// getStatedTiming omits the timeout while callers leave before it. The server then queues a request only briefly, and would
+// otherwise execute nothing but cancelled calls once its backlog exceeds their wait.
+func (c *clientConn) getStatedTiming(timing Timing) Timing {
+	if last := c.cancelledAt.Load(); last != nil && time.Since(*last) < cancellationMemory {
+		timing.Timeout = 0
+	}
+	return timing
 }
 
 // GetAnnouncedBacklog returns the remaining duration of the last AnnounceBacklog from address, or zero.

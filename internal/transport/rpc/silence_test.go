@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -60,6 +61,30 @@ func TestLongBacklogWaitsInTheClient(t *testing.T) {
 		callers.Wait()
 		require.GreaterOrEqual(t, servedCount.Load(), int64(callCount/10))
 		require.Zero(t, refusedCount.Load())
+	})
+}
+
+func TestCancellationDuringABacklogOmitsTheTimeout(t *testing.T) {
+	runInMemory(t, fixtureConfig{}, func(t *testing.T, f *fixture) {
+		timings := make(chan Timing, 1)
+		var backlog atomic.Int64
+		f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, requestID uint64, _ []byte) {
+			conn.AnnounceBacklog(time.Duration(backlog.Load()))
+			timings <- GetTiming(requestID)
+		})
+		timing := Timing{Age: 2 * time.Second, Timeout: 20 * time.Second}
+		cancelCall := func() Timing {
+			ctx, cancel := context.WithCancel(t.Context())
+			time.AfterFunc(100*time.Millisecond, cancel)
+			require.ErrorIs(t, f.pool.StartWithTiming(f.address, methodTest, nil, nil, timing, false).Wait(ctx, 0), context.Canceled)
+			return <-timings
+		}
+		require.NotZero(t, cancelCall().Timeout)
+		backlog.Store(int64(time.Second))
+		require.Equal(t, timing, cancelCall(), "there was no backlog at the first cancellation")
+		require.Equal(t, Timing{Age: timing.Age}, cancelCall())
+		time.Sleep(cancellationMemory)
+		require.NotZero(t, cancelCall().Timeout)
 	})
 }
 
