@@ -69,7 +69,7 @@ Below saturation, three alternating runs took 1,061 to 1,111 µs of server CPU p
 - The silent failure of a server with a backlog is noticed after its last notice, up to 6 s later.
 - A backlog that is longer than the timeout still fails calls, and then the oldest. With 100 tasks per client, the tester's script had 16,321 timeouts in 100 s.
   A client process at three times its own capacity also times out, in Go's run queue.
-- Released clients state no age and ignore notices. Against overloaded new servers they had 76 timeouts and 5,892 requests/s, and 45 and 7,506 against the earlier ones.
+- Released clients state no age and ignore notices. Before [they were shed again](bugs/light-client-waits-for-the-backlog.md), overloaded new servers gave them 76 timeouts and 5,892 requests/s, and 45 and 7,506 against the earlier ones.
 - A request that is queued at a deposed leader learns that only in its turn.
 - By reading, a transaction that runs for over 15 s can be ended and restarted while its client has other requests in that server's backlog.
 - Not measured: packet delay and loss, and the floods of [fair queueing](fair-queueing.md), which are no longer shed in the sockets.

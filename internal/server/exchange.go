@@ -138,6 +138,10 @@ func (s *server) refuseForeignField(conn *rpc.ServerConn, requestID uint64, payl
 
 // acceptFromClient is accept for a read or a mutation, whose memory it bounds.
 func (s *server) acceptFromClient(conn *rpc.ServerConn, requestID uint64, payload []byte, isRead bool) *exchange {
+	if rpc.GetTiming(requestID).Timeout == 0 && !s.scheduler.IsThrottled() && conn.IsReadTooLate() {
+		conn.ReplyOverloaded(requestID)
+		return nil
+	}
 	if s.refuseForeignField(conn, requestID, payload) {
 		return nil
 	}

@@ -76,6 +76,9 @@ func (e *exchange) submit() {
 	e.cost = e.estimateCost()
 	timing := rpc.GetTiming(e.requestID)
 	arrival := scheduling.Arrival{Age: timing.Age, Timeout: timing.Timeout, ReadDelay: e.readDelay}
+	if timing.Timeout == 0 && !s.IsThrottled() {
+		arrival.ReadDelay = 0 // Its client ignores notices, so it is shed in the socket instead of starting the throttle.
+	}
 	switch s.Submit(&e.ticket, e, e.flow.client, e.cost, arrival, s.getTime()) {
 	case scheduling.Started:
 		e.Start()

@@ -50,6 +50,7 @@ func classifyArrival(arrival Arrival, isWithinShare bool) class {
 type lightQueue struct {
 	turn
 	ageQueue
+	clientCount int
 }
 
 func (l *lightQueue) hasRequests() bool { return !l.isEmpty() }
@@ -106,6 +107,9 @@ func (f *FileSystem) hasRequests() bool {
 func (s *Scheduler) pushLightLocked(t *Ticket) {
 	client, f := t.client, t.client.fileSystem
 	if len(client.light) == 0 || t.class > client.class {
+		if f.light[t.class].clientCount++; len(client.light) > 0 {
+			f.light[client.class].clientCount--
+		}
 		for _, moved := range client.light {
 			f.light[client.class].remove(moved)
 			f.light[t.class].push(moved)
@@ -134,22 +138,14 @@ func (f *FileSystem) popLight() *Ticket {
 	return t
 }
 
-// findOldestLight returns the oldest of oldest and the requests in the light queues.
-func (f *FileSystem) findOldestLight(oldest *Ticket) *Ticket {
-	for queue := range f.lightClasses.all {
-		if queue.hasRequests() && queue.peek().isOlderThan(oldest) {
-			oldest = queue.peek()
-		}
-	}
-	return oldest
-}
-
 // forgetLight follows the removal of t from the light queue of its file system.
 func (t *Ticket) forgetLight() {
 	client := t.client
 	client.fileSystem.unstartedCount.Add(-1)
 	index := slices.Index(client.light, t)
-	client.light = slices.Delete(client.light, index, index+1)
+	if client.light = slices.Delete(client.light, index, index+1); len(client.light) == 0 {
+		client.fileSystem.light[client.class].clientCount--
+	}
 }
 
 // popNext requires hasRequests.

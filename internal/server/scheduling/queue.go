@@ -67,6 +67,14 @@ func (t *Ticket) isOlderThan(other *Ticket) bool {
 	return t.startedAt < other.startedAt || t.startedAt == other.startedAt && t.sequence < other.sequence
 }
 
+// selectOlder accepts nil for no request.
+func selectOlder(first, second *Ticket) *Ticket {
+	if first == nil || second != nil && second.isOlderThan(first) {
+		return second
+	}
+	return first
+}
+
 // turn is the state of a flow in a roundRobin.
 type turn struct {
 	credit   int64

@@ -28,6 +28,10 @@ const (
 	// defaultTimeout is that of a request that states none. It expires after 500 ms, as at servers of earlier releases, whose
 	// clients may have a timeout of any length.
 	defaultTimeout = time.Second
+	// recentStartCount is the number of starts from which findOldestLocked judges.
+	recentStartCount = 1024
+	// untimedWeight makes up for the clients without a timeout that are not queued because they back off after a refusal.
+	untimedWeight = 2
 	// A request expires replyMargin before its timeout, or after half of a short one, so that its caller receives the refusal.
 	replyMargin = 1500 * time.Millisecond
 	// expiryInterval separates the searches for expired requests.
@@ -109,6 +113,8 @@ type Scheduler struct {
 	// with those of the oldest such request.
 	lightFlows   roundRobin[*lightFlow]
 	isOldestNext bool
+	// These count the recent starts under the throttle, of requests with and without a timeout.
+	timedStartCount, untimedStartCount int
 	// largeFlows has the clients with a queued large request, of every file system.
 	largeFlows roundRobin[*largeFlow]
 	// refillable has the clients with a queued request whose share has gained room.
@@ -212,6 +218,9 @@ func (s *Scheduler) Finish(t *Ticket) {
 		s.config.RequestDispatch()
 	}
 }
+
+// IsThrottled reports whether all requests queue.
+func (s *Scheduler) IsThrottled() bool { return s.isThrottled.Load() }
 
 // GetQueuedCount returns the number of requests in the queues.
 func (s *Scheduler) GetQueuedCount() int {
@@ -380,11 +389,10 @@ func (s *Scheduler) selectThrottledLocked() {
 		}
 		first := flow.fileSystem.peekLight()
 		if s.isOldestNext = !s.isOldestNext; s.isOldestNext {
-			for other := range s.lightFlows.all {
-				first = other.fileSystem.findOldestLight(first)
-			}
+			first = s.findOldestLocked()
 		}
 		client := first.client
+		s.countStartsLocked(client)
 		for queue := &client.fileSystem.light[client.class]; len(client.light) > 0; s.throttle.remaining-- {
 			t := client.light[0]
 			queue.remove(t)
@@ -394,6 +402,37 @@ func (s *Scheduler) selectThrottledLocked() {
 				queue.charge(t.cost)
 			}
 		}
+	}
+}
+
+// findOldestLocked returns the oldest light request, of which there must be one. Clients that state no timeout state no age either, so
+// theirs count as the oldest while they have had a smaller part of the recent starts than they are of the waiting clients.
+func (s *Scheduler) findOldestLocked() *Ticket {
+	var oldest [classCount]*Ticket
+	var clientCounts [classCount]int
+	for flow := range s.lightFlows.all {
+		for index := range classCount {
+			queue := &flow.fileSystem.light[index]
+			if clientCounts[index] += queue.clientCount; queue.hasRequests() {
+				oldest[index] = selectOlder(oldest[index], queue.peek())
+			}
+		}
+	}
+	timed, timedCount := selectOlder(oldest[classFresh], oldest[classBacklogged]), clientCounts[classFresh]+clientCounts[classBacklogged]
+	if timed == nil || s.untimedStartCount*timedCount < untimedWeight*s.timedStartCount*clientCounts[classUntimed] {
+		return oldest[classUntimed]
+	}
+	return timed
+}
+
+func (s *Scheduler) countStartsLocked(client *Client) {
+	if client.class == classUntimed {
+		s.untimedStartCount += len(client.light)
+	} else {
+		s.timedStartCount += len(client.light)
+	}
+	if s.timedStartCount+s.untimedStartCount > recentStartCount {
+		s.timedStartCount, s.untimedStartCount = s.timedStartCount/2, s.untimedStartCount/2
 	}
 }
 

@@ -439,6 +439,32 @@ func TestRequestWithoutATimeoutExpiresAfterHalfASecond(t *testing.T) {
 	require.Zero(t, f.queuedCount)
 }
 
+// Refusals leave a released client a window of two requests, and its calls are never the oldest.
+func TestClientsWithoutATimeoutKeepTheirPartOfTheStarts(t *testing.T) {
+	const clientCount = 200
+	f := newFixture()
+	var fileSystem FileSystem
+	untimedClients := map[*Client]bool{}
+	for range clientCount {
+		f.arrival = Arrival{Age: time.Minute, Timeout: clientTimeout, ReadDelay: 2 * maxReadDelay}
+		f.submit(fileSystem.NewClient(), 1, ClientShare)
+		client := fileSystem.NewClient()
+		f.arrival, untimedClients[client] = Arrival{}, true
+		f.submit(client, 1, 2)
+	}
+	for len(f.running) < 2*minBatchSize {
+		f.tick(2*maxBatchLag, 0, false)
+	}
+	timed := slices.DeleteFunc(slices.Clone(f.running), func(r *request) bool { return untimedClients[r.client] })
+	require.InDelta(t, 0.4, float64(len(timed))/float64(len(f.running)), 0.1)
+	for f.isTickDue {
+		f.tick(0, 0, false)
+	}
+	for index := range classCount {
+		require.Zero(t, fileSystem.light[index].clientCount)
+	}
+}
+
 func TestQueuedRequestsOfAClosedConnectionDoNotStart(t *testing.T) {
 	f := newFixture()
 	var fileSystem FileSystem

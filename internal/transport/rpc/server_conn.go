@@ -14,6 +14,8 @@ const (
 	backpressureSize = 1 << 20
 	// FairShare is the number of unanswered requests of a client that an overloaded server refuses last.
 	FairShare = 16
+	// A request is read too late after maxRequestDelay, or after maxExcessDelay if more than FairShare share its read.
+	maxRequestDelay, maxExcessDelay = 500 * time.Millisecond, 50 * time.Millisecond
 	// maxErrorMessageSize truncates the text of a handler's error.
 	maxErrorMessageSize = 16 << 10
 )
@@ -196,6 +198,13 @@ func (c *ServerConn) dispatchRequest(request frame) {
 	default:
 		handler.handle(c, request.requestID, request.payload)
 	}
+}
+
+// IsReadTooLate reports to a handler whether a server of an earlier release would refuse its request for the wait to be read.
+func (c *ServerConn) IsReadTooLate() bool {
+	delay := c.GetReadDelay()
+	return delay > maxExcessDelay && !c.Peer().Role.IsDaemon() &&
+		(c.batchRequestCount > FairShare || delay > maxRequestDelay && c.Peer().Role == RoleClient)
 }
 
 // GetReadDelay returns to a handler how long its request has waited to be read.

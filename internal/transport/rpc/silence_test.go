@@ -2,11 +2,14 @@ package rpc
 
 import (
 	"context"
+	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -103,4 +106,32 @@ func TestReplyThatHasArrivedIsNoTimeout(t *testing.T) {
 	call := pool.Start(f.address, methodTest, nil, nil)
 	<-isStalled
 	require.NoError(t, call.Wait(t.Context(), time.Millisecond))
+}
+
+func TestRequestIsReadTooLateOnlyBeyondTheFairShareOrAfterALongDelay(t *testing.T) {
+	f := newLongTimeoutTCPFixture(t, nil)
+	f.server.Handle(methodTest, AllRoles(), func(conn *ServerConn, requestID uint64, _ []byte) {
+		if conn.IsReadTooLate() {
+			conn.ReplyOverloaded(requestID)
+			return
+		}
+		time.Sleep(time.Millisecond)
+		conn.Reply(requestID, nil)
+	})
+	var refusedCount, servedCount atomic.Int64
+	runClients(t, f, 8*runtime.GOMAXPROCS(0), func(pool *Pool) {
+		calls, start := make([]*PendingCall, 4*FairShare), time.Now()
+		for index := range calls {
+			calls[index] = pool.Queue(f.address, methodTest, Bytes(nil), nil)
+		}
+		for index, call := range calls {
+			if err := call.Wait(t.Context(), 0); errors.Is(err, ErrOverloaded) {
+				assert.True(t, index >= FairShare || time.Since(start) > maxRequestDelay, "request %d was refused early", index)
+				refusedCount.Add(1)
+			} else if err == nil {
+				servedCount.Add(1)
+			}
+		}
+	})
+	waitUntil(t, func() bool { return servedCount.Load() > 1000 && refusedCount.Load() > 100 })
 }
