@@ -175,7 +175,7 @@ Files with only new tests are omitted. No planted bug was committed.
 
 ## Changes after `59348c03`
 
-An independent reviewer, a model, read each removed or altered line of a test up to `ac75afaa`. It had written none of them. Files with only new tests or changed signatures are omitted.
+An independent reviewer, a model, read each removed or altered line of a test up to `1c6539d9`. It had written none of them. Files with only new tests or changed signatures are omitted.
 No planted bug was committed.
 
 | Test | Change | Verdict | Method |
@@ -185,6 +185,8 @@ No planted bug was committed.
 | `TestFailedCheckDropsOnlyThePlaceholderOfAByteLimit` | Deleted with its code. | **Weaker.** The bug that it guarded against is back, and is an expected failure. The quota tests also passed when a failed check admitted the call, and when it applied the stored flags. `TestFailedQuotaCheckDecidesNoCall` fails for both. | Planted bugs |
 | `TestKnownBugQuotaStaysReachedWhileItsPartitionIsLost` | An ordinary test, in which the partition returns after 20 s. | It forbids `EDQUOT`, but allows a wait. Its new remainder, `TestKnownBugMovesStarveACallAtTheQuota`, showed its bug in 32 of 50 runs. | Runs |
 | `TestOverloadRefusesOnlyBeyondTheFairShareOrAfterALongDelay`, `TestOnlyRequestsOfClientsAreShed` | Deleted with the shedding. | **Weaker, restored.** With a read delay that is always zero, which disables the scheduler's throttle, all tests of `rpc` and `scheduling` passed. `TestFloodRaisesTheReadDelayAndStarvesNoLightClient` fails. `TestLightClientPassesAFloodWhileSocketsAreLate` has the light client. No test of either package covers the server's step between them. The managers have lost the shedding, and no test overloads them. | Planted bug |
+| The same two | The shedding has returned for requests that state no timeout. | `TestRequestIsReadTooLateOnlyBeyondTheFairShareOrAfterALongDelay` has the first one's flood, without its light client. The second is restored with its former cases. | Reading |
+| `TestWriteAtTheEndReplacesNoBytesOfAnotherClient` | `TryWriteAt` depends on its range, not on a count of changes. | Stricter: both refusals stay, beside a zero byte and a partial overlap. | Reading |
 | `TestQueueIsBoundedInLengthAndDelay` | It states a timeout of 1 s. | The same limits for that timeout. The bound of 500 ms now holds only for a request that states none. | Reading |
 | The scheduler's fixture and tests of age | Requests state 10 s, and ages exceed `maxFreshAge`. | As strict for old calls. Fresh clients have their own turns and test. | Reading |
 | `TestRefusedCallKeepsItsPosition` | An ordinary test, whose retry states its age. | As strict, with `TestRetryAfterABacklogStatesTheAgeOfItsCall` for the client's part. | Reading |
@@ -221,4 +223,4 @@ keeps the check of the names and of the first three faults.
 ### Races and repetitions
 
 The changed packages of the client, the transport, access, replication, the server, the manager and the state machines ran under the race detector, with `GOMAXPROCS=1`. It found
-[one race](bugs/claim-reads-steps-of-other-mutations.md). Each new test passed 50 times, or 20 times in `test/mount` and `test/e2e`, on a machine with a load of 60 to 200 on 32 cores.
+[one race](bugs/claim-reads-steps-of-other-mutations.md). Each new test passed 50 times, or 20 times in `test/mount`, `test/e2e` and for the last two of `rpc`, on a machine with a load of 60 to 200 on 32 cores.

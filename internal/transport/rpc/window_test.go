@@ -144,3 +144,23 @@ func TestTimingIsLimitedToItsBits(t *testing.T) {
 	require.Equal(t, Timing{Age: timingMask * timingResolution, Timeout: timingMask * timingResolution}, GetTiming(requestID))
 	require.Equal(t, uint64(7), encodeRequestID(7, Timing{Age: -time.Hour, Timeout: -time.Hour}))
 }
+
+func TestOnlyRequestsOfClientsAreShed(t *testing.T) {
+	for _, request := range []struct {
+		role     Role
+		delay    time.Duration
+		position int
+		expected bool
+	}{
+		{RoleClient, maxExcessDelay, FairShare + 1, false},
+		{RoleClient, maxRequestDelay, FairShare, false},
+		{RoleClient, maxExcessDelay + 1, FairShare + 1, true},
+		{RoleClient, maxRequestDelay + 1, 1, true},
+		{RoleAdmin, time.Minute, 1, false},
+		{RoleServer, time.Minute, FairShare + 1, false},
+	} {
+		conn := &ServerConn{batchRequestCount: request.position,
+			connection: connection{peer: Peer{Role: request.role}, socket: socket{isPolled: true, polled: polledSocket{delay: request.delay}}}}
+		assert.Equal(t, request.expected, conn.IsReadTooLate(), "%+v", request)
+	}
+}
