@@ -31,7 +31,7 @@ var jobChanges = map[string]func(ctx context.Context, file *contents.File) error
 	},
 	"write-back": func(ctx context.Context, file *contents.File) error {
 		err := file.WriteChanges(ctx, []byte("killed"), nil, 0)
-		file.CommitChanges(ctx)
+		file.CommitChanges(ctx, time.Hour)
 		file.Release()
 		return errors.Join(err, ctx.Err())
 	},
@@ -121,7 +121,7 @@ func TestConcurrentWriteBacksShareCommits(t *testing.T) {
 		for offset := range int64(count) {
 			group.Go(func() {
 				assert.NoError(t, file.WriteChanges(f.ctx, []byte("x"), nil, offset))
-				file.CommitChanges(f.ctx)
+				file.CommitChanges(f.ctx, time.Hour)
 			})
 			time.Sleep(time.Millisecond)
 		}
@@ -129,6 +129,31 @@ func TestConcurrentWriteBacksShareCommits(t *testing.T) {
 		group.Wait()
 		require.Equal(t, strings.Repeat("x", count), f.readCommitted())
 		require.EqualValues(t, 3, m.Statistics().CommitCount)
+	})
+}
+
+func TestWriteBackThatWaitsForOtherClientsIsNotAbandoned(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const stallTimeout = 3 * time.Second
+		file := f.open(f.addMachine(contents.Config{}))
+		f.commit(file, "..", 0)
+		turn := client.ExtentChange{Kind: client.ExtentWrite, Attributes: client.AttributeChange{Turn: 2 * stallTimeout}}
+		require.NoError(t, getError(f.observer.metadata.ChangeExtents(f.ctx, file.Info().Inode, turn)))
+		require.NoError(t, file.WriteChanges(f.ctx, []byte("aa"), []byte(".."), 0))
+		file.CommitChanges(f.ctx, stallTimeout)
+		require.Equal(t, "aa", f.readCommitted(), "CommitChanges has returned before the commit")
+	})
+}
+
+func TestStalledWriteBackEndsItsWait(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		file := f.open(f.addMachine(contents.Config{}))
+		f.commit(file, "..", 0)
+		defer f.blockStep(object.StepCreate)()
+		require.NoError(t, file.WriteChanges(f.ctx, []byte("aa"), nil, 0))
+		startedAt := time.Now()
+		file.CommitChanges(f.ctx, time.Second)
+		require.Equal(t, time.Second, time.Since(startedAt))
 	})
 }
 

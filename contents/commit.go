@@ -149,6 +149,7 @@ func (c *commit) attempt() error {
 		// The change could be refused again, but only after another one has applied.
 		if c.attemptDuration, c.fetchCount = time.Since(startedAt), 0; errors.Is(err, syscall.EUCLEAN) {
 			c.recordConflict()
+			c.recordProgress()
 			if c.needsBackoff = p.view.getVersion() == c.passedTurn && !c.lacksTurns; c.needsBackoff {
 				return errRepeat
 			}
@@ -208,7 +209,7 @@ func (c *commit) applyResult(r request, p *plan, result client.FileInfo) {
 		}
 		c.compaction.committedBytes += c.batch.reservedBytes
 		c.setView(r, c.view.withChange(change, result), result.Contents.PreviousVersion)
-		c.hasCommitted = true
+		c.hasCommitted, c.progressedAt = true, time.Now()
 	}
 	c.fileSystem.counters.commits.Add(1)
 	c.finishBatch(p.partialError)

@@ -54,6 +54,8 @@ type inodeState struct {
 	// isContended is set if another client's change has preceded the last attempt of a commit.
 	isContended bool
 	handles     map[*handle]struct{}
+	// progressedAt is the time of the last commit, or of the last answer with which an attempt has come closer to its turn.
+	progressedAt time.Time
 	// foundVersionCount is the part of externalChangeCount that setView has added.
 	foundVersionCount uint64
 	// hasRead is set by the first read. See schedulePreload.

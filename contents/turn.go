@@ -80,7 +80,20 @@ func (c *commit) waitForBackoff(ctx context.Context, limit time.Duration) error 
 	if err := clock.Sleep(ctx, time.Millisecond+rand.N(min(backoffFactor*time.Since(c.firstConflictAt), maxBackoff, limit)+1)); err != nil {
 		return err
 	}
-	return c.refresh(ctx, c.getNextTicket())
+	err := c.refresh(ctx, c.getNextTicket())
+	if err == nil {
+		c.recordProgress()
+	}
+	return err
+}
+
+// recordProgress follows an answer of the servers that shows another client's commit or turn. Without turns, those need never end.
+func (c *commit) recordProgress() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.lacksTurns {
+		c.progressedAt = time.Now()
+	}
 }
 
 // requestTurn replaces the version by a turn. After a failure, the next attempt meets any lasting error.

@@ -8,6 +8,7 @@ import (
 	"math"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 )
@@ -80,10 +81,12 @@ func (f *File) WriteChanges(ctx context.Context, data, base []byte, offset int64
 }
 
 // CommitChanges waits for the commit of earlier calls of WriteChanges, for a caller that may end without a Flush. Concurrent calls
-// share commits. It returns early if ctx ends, and at once while the changes of such a call are buffered. The next Release of a
-// writable File then abandons them, as a Flush that gives up does.
-func (f *File) CommitChanges(ctx context.Context) {
-	s := f.state
+// share commits. It returns early if ctx ends or the commits make no progress for stallTimeout, and at once while the changes of
+// such a call are buffered. The next Release of a writable File then abandons them, as a Flush that gives up does.
+//
+// A wait for other clients' commits is progress, since a turn ends it.
+func (f *File) CommitChanges(ctx context.Context, stallTimeout time.Duration) {
+	s, startedAt := f.state, time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.queue) == 0 {
@@ -91,10 +94,14 @@ func (f *File) CommitChanges(ctx context.Context) {
 	}
 	if last := s.queue[len(s.queue)-1]; !slices.ContainsFunc(s.queue, func(b *batch) bool { return b.isOverdue }) {
 		s.awaitBatch(last)
-		s.mutex.Unlock()
-		err := waitForSignal(ctx, last.done)
-		if s.mutex.Lock(); err == nil {
-			return
+		for deadline := startedAt.Add(stallTimeout); ctx.Err() == nil && time.Now().Before(deadline); deadline = s.progressedAt.Add(stallTimeout) {
+			s.mutex.Unlock()
+			bounded, cancel := context.WithDeadline(ctx, deadline)
+			err := waitForSignal(bounded, last.done)
+			cancel()
+			if s.mutex.Lock(); err == nil {
+				return
+			}
 		}
 	}
 	for _, b := range s.queue {

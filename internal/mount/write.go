@@ -133,9 +133,7 @@ func (f *fileSystem) writePages(c call, w *writer, data []byte, offset uint64) e
 	if _ = file.cleanPages.record(f.directory, data, offset, false); err == nil {
 		// A process that has closed its descriptor sends no FLUSH at its exit, and does not wait for the RELEASE.
 		if file.flushedWriterCount.Load() > 0 {
-			ctx, cancel := context.WithTimeout(ctx, exitTimeout)
-			defer cancel()
-			w.CommitChanges(ctx)
+			w.CommitChanges(ctx, exitTimeout)
 		}
 		return nil
 	}
