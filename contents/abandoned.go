@@ -21,6 +21,9 @@ type departure struct {
 	base *view
 	// handles get the error if writes are dropped.
 	handles []*handle
+	// hasSucceeded is set for write-backs whose writers have all ended with success, so that no retry follows. They lose only the bytes
+	// that another client has written. Others lose the adjacent ones too, since a retry's store of an unchanged value leaves no trace.
+	hasSucceeded bool
 	// hasConflict is set once a write was dropped. Only the committer uses it.
 	hasConflict bool
 }
@@ -41,15 +44,18 @@ func (e *supersededError) Unwrap() error { return syscall.EIO }
 
 // abandonWrites records the departure of writer from its batches, and from the write-backs that includesWriteBack selects. Those
 // belong to no one handle. It requires mutex.
-func (s *inodeState) abandonWrites(writer *handle, includesWriteBack func(*batch) bool) {
+func (s *inodeState) abandonWrites(writer *handle, hasSucceeded bool, includesWriteBack func(*batch) bool) {
 	s.sealQueue()
 	base := &view{s.view.info, s.lastKnownExtents}
 	own := &departure{base: base, handles: []*handle{writer}}
-	shared := &departure{base: base, handles: slices.Collect(maps.Keys(s.handles))}
+	shared := &departure{base: base, handles: slices.Collect(maps.Keys(s.handles)), hasSucceeded: hasSucceeded}
 	for _, b := range s.queue {
 		owner, added := writer, own
 		if b.kind == kindMerge {
 			owner, added = nil, shared
+		}
+		if d := b.departures[owner]; d != nil && d.hasSucceeded && !hasSucceeded { // The committer reads hasSucceeded without mutex.
+			b.departures[owner] = &departure{base: d.base, handles: slices.Concat(d.handles, shared.handles)}
 		}
 		if b.departures[owner] != nil || owner == nil && !includesWriteBack(b) || owner != nil && !slices.Contains(b.writers, writer) {
 			continue
@@ -110,12 +116,21 @@ func (b *batch) listWrittenRanges(extents []client.Extent) (ranges []writtenRang
 	return ranges
 }
 
+// countChangedBytes counts the bytes of each segment that differ from its base.
+func (b *batch) countChangedBytes() (count uint64) {
+	for _, changed := range b.segments {
+		for index, value := range changed.data {
+			if changed.base == nil || value != changed.base[index] {
+				count++
+			}
+		}
+	}
+	return count
+}
+
 // restrictAbandonedWrites removes from p each abandoned write that conflicts with a change after its writer's departure. After one
 // conflict it also removes those of that writer which would extend the file, since they would follow the output of the retry.
 func (c *commit) restrictAbandonedWrites(p *plan, current conditions) error {
-	if c.sources == nil {
-		c.sources = map[uint64]extentList{}
-	}
 	departures := current.departures
 	ranges, isAppend := c.batch.listWrittenRanges(p.change.Extents), p.change.Kind == client.ExtentAppend
 	// A merge omits what a truncation has removed, so its ranges do not show that.
@@ -125,6 +140,12 @@ func (c *commit) restrictAbandonedWrites(p *plan, current conditions) error {
 			dropped.byteCount += uint64(len(written.data))
 		}
 		return dropped
+	} else if d != nil && d.hasSucceeded && 2*c.supersededCount <= c.batch.countChangedBytes() {
+		// applyMerge has omitted the superseded bytes. If they are the majority, the job was probably run again after all.
+		if c.supersededCount > 0 {
+			p.partialError = &supersededError{byteCount: c.supersededCount, handles: d.handles, isWriteBack: true}
+		}
+		return nil
 	}
 	hasConflict := make([]bool, len(ranges))
 	for index, written := range ranges {
@@ -193,12 +214,15 @@ func (c *commit) findConflict(base, v *view, written client.ByteRange) (bool, er
 	if isRead, err := c.readView(c.fileSystem.lifetime, v, stored, written.Start); !isRead {
 		return false, cmp.Or(err, errRepeat)
 	}
-	return c.hasSupersededByte(base.extents, origins, stored, written.Start), nil
+	return c.applyUnsupersededBytes(base.extents, origins, stored, written.Start) > 0, nil
 }
 
 // traceCompactions replaces each of extents that a compaction has written by its sources, until it is part of base or comes from a write.
 // An extent whose object was collected or is damaged stays, and so counts as a write.
 func (c *commit) traceCompactions(base, extents extentList) (origins extentList, err error) {
+	if c.sources == nil {
+		c.sources = map[uint64]extentList{}
+	}
 	for _, extent := range extents {
 		traced := extentList{extent}
 		if !hasSameExtents(base, traced, extent.Offset, extent.End()) {
@@ -220,22 +244,47 @@ func (c *commit) traceCompactions(base, extents extentList) (origins extentList,
 	return origins, nil
 }
 
-// hasSupersededByte reports whether another client has written, between base and origins, a byte that the kindMerge changes.
-// stored has the bytes of origins from offset on, and is overwritten. Another merge has written only the bytes that it has changed.
-func (c *commit) hasSupersededByte(base, origins extentList, stored []byte, offset uint64) bool {
+// applyMerge writes the changed bytes of a kindMerge into stored, which has the bytes of v from offset on. After the success of all
+// its writers it omits the superseded bytes, and returns their count.
+func (c *commit) applyMerge(current conditions, stored []byte, offset uint64) (supersededCount uint64, err error) {
+	var base, origins extentList
+	if d, v := current.departures[nil], current.view; d != nil && d.hasSucceeded && current.bases[d].getVersion() != v.getVersion() {
+		base = current.bases[d].extents
+		if origins, err = c.traceCompactions(base, v.extents.intersect(offset, offset+uint64(len(stored)))); err != nil {
+			return 0, err
+		}
+	}
+	return c.applyUnsupersededBytes(base, origins, stored, offset), nil
+}
+
+// applyUnsupersededBytes writes the changed bytes of a kindMerge into stored, which has the bytes of origins from offset on. It omits
+// and counts those that another client has written between base and origins. Another merge has written only the bytes that it has changed.
+func (c *commit) applyUnsupersededBytes(base, origins extentList, stored []byte, offset uint64) (supersededCount uint64) {
+	end := offset + uint64(len(stored))
+	var isSuperseded []bool
 	for _, changed := range c.batch.segments {
-		changed = changed.intersect(offset, offset+uint64(len(stored)))
-		for index, value := range changed.data {
-			position := changed.offset + uint64(index)
-			if changed.base != nil && value == changed.base[index] || hasSameExtents(base, origins, position, position+1) {
+		if changed = changed.intersect(offset, end); isSuperseded == nil {
+			if hasSameExtents(base, origins, changed.offset, changed.getEnd()) {
+				changed.applyTo(stored, offset)
 				continue
 			}
-			current := origins.intersect(position, position+1)
-			if changed.base == nil || len(current) == 0 || !object.IsMerged(current[0].ObjectID) || stored[position-offset] != changed.base[index] {
-				return true
-			}
+			isSuperseded = make([]bool, len(stored))
 		}
-		changed.applyTo(stored, offset)
+		for index, value := range changed.data {
+			position := changed.offset + uint64(index)
+			if changed.base != nil && value == changed.base[index] || isSuperseded[position-offset] {
+				continue
+			}
+			if !hasSameExtents(base, origins, position, position+1) {
+				current := origins.intersect(position, position+1)
+				_, isUnknown := base.findUnknown(position, position+1)
+				if isUnknown || changed.base == nil || len(current) == 0 || !object.IsMerged(current[0].ObjectID) || stored[position-offset] != changed.base[index] {
+					isSuperseded[position-offset], supersededCount = true, supersededCount+1
+					continue
+				}
+			}
+			stored[position-offset] = value
+		}
 	}
-	return false
+	return supersededCount
 }

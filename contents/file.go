@@ -115,7 +115,7 @@ func (f *File) Flush(ctx context.Context) error {
 	err := f.waitForWrites(ctx)
 	if s := f.state; err != nil && ctx.Err() != nil {
 		s.mutex.Lock()
-		s.abandonWrites(f.handle, func(*batch) bool { return true })
+		s.abandonWrites(f.handle, false, func(*batch) bool { return true })
 		s.mutex.Unlock()
 	}
 	return wrapError("close", f.name, err)
@@ -129,7 +129,13 @@ func (f *File) Close(ctx context.Context) error {
 }
 
 // Release closes the file without waiting. It abandons its buffered writes, as a Flush that gives up does. It may be called again.
-func (f *File) Release() {
+func (f *File) Release() { f.release(false) }
+
+// ReleaseAfterSuccess is Release for a caller whose job is not run again. The changes that [File.CommitChanges] has left then lose only
+// the bytes that another client writes, and not the adjacent ones, unless another File abandons them too.
+func (f *File) ReleaseAfterSuccess() { f.release(true) }
+
+func (f *File) release(hasSucceeded bool) {
 	f.EndAppend()
 	s := f.state
 	s.mutex.Lock()
@@ -138,7 +144,7 @@ func (f *File) Release() {
 		return
 	}
 	if f.isReleased = true; f.isWritable() {
-		s.abandonWrites(f.handle, func(b *batch) bool { return b.isOverdue })
+		s.abandonWrites(f.handle, hasSucceeded, func(b *batch) bool { return b.isOverdue })
 	}
 	f.setLocked(false)
 	delete(s.handles, f.handle)

@@ -74,7 +74,7 @@ func (c *commit) planChange(ctx context.Context, current conditions) (*plan, err
 			return nil, err
 		}
 	}
-	err := c.planWrites(ctx, p)
+	err := c.planWrites(ctx, p, current)
 	if err == nil && len(current.departures) > 0 {
 		err = c.restrictAbandonedWrites(p, current)
 	}
@@ -107,13 +107,13 @@ func (c *commit) addTolerance(p *plan, isContended bool) error {
 	return nil
 }
 
-func (c *commit) planWrites(ctx context.Context, p *plan) (err error) {
+func (c *commit) planWrites(ctx context.Context, p *plan, current conditions) (err error) {
 	if p.change.Kind = client.ExtentWrite; c.batch.kind == kindAppend {
 		p.change.Kind = client.ExtentAppend
 	}
 	// While an attempt is unresolved, the change applies only to the version of the earlier merge.
 	if c.batch.kind == kindMerge && c.unresolvedVersion == nil {
-		if err := c.mergeSegments(p.view); err != nil {
+		if err := c.mergeSegments(current); err != nil {
 			return err
 		}
 	}
@@ -138,8 +138,9 @@ func (c *commit) requireHole(v *view, start, end uint64) error {
 	return syscall.EUCLEAN
 }
 
-// mergeSegments sets uploads to the ranges of a kindMerge within the size of v, as v has them, with the changed bytes.
-func (c *commit) mergeSegments(v *view) error {
+// mergeSegments sets uploads to the ranges of a kindMerge within the size of the view, as that has them, with the changed bytes.
+func (c *commit) mergeSegments(current conditions) error {
+	v := current.view
 	ranges := listMergedRanges(c.batch.segments, v.getSize())
 	for _, merged := range ranges {
 		if err := c.requireExtents(v, merged.Start, merged.End); err != nil {
@@ -152,18 +153,21 @@ func (c *commit) mergeSegments(v *view) error {
 		return nil
 	}
 	var segments []segment
+	var supersededCount uint64
 	for _, merged := range ranges {
 		data := make([]byte, merged.End-merged.Start)
 		if isRead, err := c.readView(c.fileSystem.lifetime, v, data, merged.Start); !isRead {
 			return cmp.Or(err, errRepeat)
 		}
-		for _, changed := range c.batch.segments {
-			changed.applyTo(data, merged.Start)
+		count, err := c.applyMerge(current, data, merged.Start)
+		if err != nil {
+			return err
 		}
+		supersededCount += count
 		segments = append(segments, segment{offset: merged.Start, data: data, isMerged: true})
 	}
 	c.discardUploads(c.uploads)
-	if c.uploads, c.mergeBase = nil, v; len(segments) > 0 {
+	if c.uploads, c.mergeBase, c.supersededCount = nil, v, supersededCount; len(segments) > 0 {
 		c.uploads = []*upload{c.startUpload(segments, v.info.Contents.UploadEpoch, 0)}
 	}
 	return nil

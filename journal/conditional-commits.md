@@ -55,6 +55,8 @@ The process does wait for the reply to a write-back. So once a descriptor of the
 3 s as a FLUSH does, and a RELEASE abandons only what that wait has left. Write-backs that arrive during a commit share the next. A kernel that
 copies pages for their write-back does not make the process wait, so there a retry within those 3 s is not protected.
 
+The 3 s count from the commit's last progress, and a process that exits with 0 loses only the superseded bytes, since [one shared byte dropped all its stores](bugs/shared-byte-drops-mapped-stores.md).
+
 A tester then showed the same loss after a stall of over 3 s: the next tile's job called `ftruncate`, and the stores of a job that had exited with 0 were dropped. So a
 truncation that removes no byte now changes only the low 12 bits of the truncation id, which an abandoned write-back ignores. It cannot extend the file, as a write could.
 `sync MOUNTPOINT` reports a dropped write-back, since its writer may have had no error.

@@ -27,6 +27,7 @@ const (
 type caller struct {
 	*client.FileSystem
 	identity  fuse.Caller
+	processID uint32
 	expiresAt time.Time
 	// hasUnknownGroups is set for a thread that /proc does not show, such as one outside the PID namespace.
 	hasUnknownGroups bool
@@ -54,7 +55,8 @@ func (c *callerCache) getCaller(root *client.FileSystem, identity fuse.Caller) *
 			result.expiresAt = time.Now().Add(groupsLifetime)
 		}
 	}
-	result.FileSystem = root.WithCredentials(credentials).WithProcessID(uint32(processID))
+	result.processID = uint32(processID)
+	result.FileSystem = root.WithCredentials(credentials).WithProcessID(result.processID)
 	slot.Store(result)
 	return result
 }

@@ -86,14 +86,34 @@ func readThreadActivity(threadID uint32) (isRunnable bool, ticks uint64) {
 
 // readStatFields returns the fields of /proc/ID/stat after the name of the program, which can contain any character.
 func readStatFields(threadID uint32) []string {
-	text, _ := os.ReadFile(fmt.Sprintf("%s/task/%d/stat", getProcDirectory(threadID), threadID))
+	return readStatFile(fmt.Sprintf("%s/task/%d/stat", getProcDirectory(threadID), threadID))
+}
+
+func readStatFile(path string) []string {
+	text, _ := os.ReadFile(path)
 	return strings.Fields(string(text[bytes.LastIndexByte(text, ')')+1:]))
+}
+
+// exitStatusIndex is that of the field exit_code in the result of readStatFields.
+const exitStatusIndex = 49
+
+// isExitingWithSuccess reports whether a process is ending with the exit code 0. It is false for one that it cannot inspect.
+func isExitingWithSuccess(processID uint32) bool {
+	const flagsIndex, exitingFlag = 6, 0x4 // PF_EXITING
+	directory := getProcDirectory(processID)
+	fields := readStatFile(directory + "/stat")
+	if len(fields) <= exitStatusIndex {
+		return false
+	}
+	flags, _ := strconv.ParseUint(fields[flagsIndex], 10, 32)
+	_, err := os.ReadFile(directory + "/io") // Without the permission for this file, each exit code reads as 0.
+	return err == nil && flags&exitingFlag != 0 && fields[exitStatusIndex] == "0"
 }
 
 // isExitingAfterSignal reports whether a thread is ending by one of terminationSignals, or with the exit code 128 plus
 // such a signal.
 func isExitingAfterSignal(threadID uint32) bool {
-	const exitStatusIndex, signalExitBase = 49, 128
+	const signalExitBase = 128
 	fields := readStatFields(threadID)
 	if len(fields) <= exitStatusIndex {
 		return false

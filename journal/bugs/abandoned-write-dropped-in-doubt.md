@@ -38,6 +38,7 @@ A view with unread extents costs a copy of the known ones. An abandoned write re
 ## What remains
 
 The write is dropped without the evidence: after a compaction by a mount of 65ef5a25, and after two compactions of which the first one's object was collected. By default that takes an outage of 24 hours.
+It is also dropped for an earlier write of its range that the mount had not seen (`TestKnownBugAbandonedWriteIsDroppedForAnEarlierWrite`).
 
 ## Test
 

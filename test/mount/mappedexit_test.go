@@ -13,13 +13,14 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
-const mappedPathVariable = "TEST_MAPPED_PATH"
+const mappedPathVariable, mappedEndVariable = "TEST_MAPPED_PATH", "TEST_MAPPED_END"
 
 // With mappedPathVariable, the test binary stores "new" in a shared mapping of that file, prints a newline, and waits for
-// the end of its standard input.
+// the end of its standard input. With mappedEndVariable, it closes the descriptor first, and ends as that variable says.
 func init() {
 	path := os.Getenv(mappedPathVariable)
 	if path == "" {
@@ -30,9 +31,24 @@ func init() {
 	if err != nil {
 		os.Exit(1)
 	}
+	end := os.Getenv(mappedEndVariable)
+	if end != "" {
+		// While Linux resizes the futex hash for new threads, it holds the address space, whose write-back would then follow the exit.
+		const futexHashOption, setSlotsOperation = 78, 1
+		_ = unix.Prctl(futexHashOption, setSlotsOperation, 0, 0, 0) // A kernel without that hash refuses the option.
+		_ = unix.Close(descriptor)
+	}
 	copy(mapping, "new")
 	fmt.Println()
 	_, _ = io.Copy(io.Discard, os.Stdin)
+	switch end {
+	case "signal":
+		_ = unix.Kill(os.Getpid(), unix.SIGKILL)
+	case "failure":
+		os.Exit(1)
+	case "munmap":
+		_ = unix.Munmap(mapping)
+	}
 	os.Exit(0)
 }
 
@@ -66,6 +82,47 @@ func killJobWithMappedWrites(t *testing.T, flags ...string) {
 		data, _ := os.ReadFile(observer.Path("mapped"))
 		return string(data) == "new"
 	})
+}
+
+// runJobBesideSharedByte returns the file "old" after a job has stored "new" and ended during a stall, and another mount has written "R" to it.
+func runJobBesideSharedByte(t *testing.T, end string) string {
+	f, storage := startFaultyFixture(t)
+	m, otherPath := f.mount(), f.mount().Path("mapped")
+	writeFile(t, otherPath, "old")
+	number := getStatus(t, otherPath).Ino
+	job := exec.CommandContext(t.Context(), "/proc/self/exe")
+	job.Env = append(os.Environ(), mappedPathVariable+"="+m.Path("mapped"), mappedEndVariable+"="+end)
+	input, inputError := job.StdinPipe()
+	output, outputError := job.StdoutPipe()
+	require.NoError(t, errors.Join(inputError, outputError, job.Start()))
+	_, err := output.Read(make([]byte, 1))
+	require.NoError(t, err)
+
+	blocked := storage.blockCommits(t, number)
+	require.NoError(t, input.Close())
+	require.Equal(t, end == "success" || end == "munmap", job.Wait() == nil)
+	require.NoError(t, os.Mkdir(m.Path("directory"), 0o755)) // The mount reads the job's RELEASE before this request.
+	storage.admitLaterCommits(blocked, 1)
+	require.NoError(t, writeDurably(otherPath, 0, "R"))
+	blocked.resume()
+	getStatus(t, m.Path("mapped")) // It waits for the commit.
+	data, err := os.ReadFile(otherPath)
+	require.NoError(t, err)
+	return string(data)
+}
+
+func TestOnlySuccessfulJobKeepsStoresBesideASharedByte(t *testing.T) {
+	for end, expected := range map[string]string{"success": "Rew", "signal": "Rld", "failure": "Rld"} {
+		t.Run(end, func(t *testing.T) { require.Equal(t, expected, runJobBesideSharedByte(t, end)) })
+	}
+}
+
+func TestKnownBugStalledUnmapLosesAdjacentStores(t *testing.T) {
+	var violation error
+	if text := runJobBesideSharedByte(t, "munmap"); text != "Rew" {
+		violation = fmt.Errorf("the file has %q instead of \"Rew\"", text)
+	}
+	knownbug.RequireFailure(t, "shared-byte-drops-mapped-stores", violation)
 }
 
 func TestSyncWaitsForDeferredWriteback(t *testing.T) {
