@@ -351,6 +351,21 @@ func TestWriteAtTheEndReplacesNoBytesOfAnotherClient(t *testing.T) {
 	})
 }
 
+func TestWriteAtTheEndFindsAHoleThatCompactionsHaveFilled(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		file, other := f.open(f.addMachine(contents.Config{})), f.open(f.observer)
+		for index := range int64(200) {
+			f.commit(other, "\x00", 2*index)
+			time.Sleep(time.Second)
+		}
+		require.Greater(t, f.listExtents(other.Info().Inode)[0].Length, uint64(2))
+		require.NoError(t, file.Refresh(f.ctx))
+		require.ErrorIs(t, file.TryWriteAt(f.ctx, []byte("a"), 2), syscall.EUCLEAN)
+		require.NoError(t, file.TryWriteAt(f.ctx, []byte("a"), 1))
+		require.Equal(t, "\x00a\x00", f.readCommitted()[:3])
+	})
+}
+
 func TestWritesBlockAtTheBoundAndUploadInParallel(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		const bound, length = 32 << 20, 1 << 20

@@ -130,9 +130,12 @@ func (c *commit) requireExtents(v *view, start, end uint64) error {
 	return nil
 }
 
-// requireHole is requireExtents, and then fails with EUCLEAN if v has an extent from start up to end.
+// requireHole is requireExtents, and then fails with EUCLEAN if v has a written byte from start up to end. A compaction fills short holes.
 func (c *commit) requireHole(v *view, start, end uint64) error {
-	if err := c.requireExtents(v, start, end); err != nil || len(v.extents.intersect(start, end)) == 0 {
+	if err := c.requireExtents(v, start, end); err != nil {
+		return err
+	}
+	if origins, err := c.traceCompactions(nil, v.extents.intersect(start, end)); err != nil || len(origins) == 0 {
 		return err
 	}
 	return syscall.EUCLEAN

@@ -22,7 +22,7 @@ such an append [still lands in a hole](invisible-append-misses-truncation.md) th
 
 ## Cost
 
-A plain write over zeros that were written, or over a hole that a compaction has filled, gets the one `EINTR` too. `TryWriteAt` has lost its last parameter.
+A plain write over zeros that were written gets the one `EINTR` too. At first so did one into [a hole that a compaction had filled](filled-hole-interrupts-invisible-write.md). `TryWriteAt` has lost its last parameter.
 
 ## Test
 

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -79,6 +80,21 @@ func TestInvisibleAppendKeepsZerosOfOtherAppend(t *testing.T) {
 	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
 	require.NoError(t, errors.Join(writeDurably(otherPath, os.O_APPEND, "\x00\x00a"), appendWithFlag(file, "b"), file.Close()))
 	requireText(t, "\x00\x00ab", otherPath)
+}
+
+func TestKnownBugInvisibleAppendStarvesBesideAppends(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
+	var violation error
+	for range 5 {
+		require.NoError(t, writeDurably(otherPath, os.O_APPEND, "a"))
+		if _, violation = unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("b")}, -1, unix.RWF_APPEND); violation == nil {
+			break
+		}
+		require.ErrorIs(t, violation, syscall.EINTR)
+	}
+	knownbug.RequireFailure(t, "invisible-append-starves", violation)
 }
 
 func TestLockLowersKernelSize(t *testing.T) {
