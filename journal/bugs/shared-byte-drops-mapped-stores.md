@@ -45,7 +45,8 @@ that file on the mount fails or closes meanwhile. If a job has exited with 0 and
 that it has changed, but not a store of an unchanged value.
 
 The new test first failed because its job did not wait for its write-back at all, and then replaced a write that followed its exit. Linux 7.3 apparently holds the address space while it resizes
-the futex hash for new threads: with that hash disabled, the job waits. So a retry within 3 s is not protected from a job that ends just after it has started threads.
+the futex hash for new threads: with that hash disabled, the job waits. So a retry within 3 s is not protected from a job that ends just after it has started threads
+(`TestKnownBugExitBeforeWritebackOverwritesRetry`).
 
 ## Test
 

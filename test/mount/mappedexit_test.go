@@ -32,17 +32,19 @@ func init() {
 		os.Exit(1)
 	}
 	end := os.Getenv(mappedEndVariable)
-	if end != "" {
+	if end != "" && end != "signal during resize" {
 		// While Linux resizes the futex hash for new threads, it holds the address space, whose write-back would then follow the exit.
 		const futexHashOption, setSlotsOperation = 78, 1
 		_ = unix.Prctl(futexHashOption, setSlotsOperation, 0, 0, 0) // A kernel without that hash refuses the option.
+	}
+	if end != "" {
 		_ = unix.Close(descriptor)
 	}
 	copy(mapping, "new")
 	fmt.Println()
 	_, _ = io.Copy(io.Discard, os.Stdin)
 	switch end {
-	case "signal":
+	case "signal", "signal during resize":
 		_ = unix.Kill(os.Getpid(), unix.SIGKILL)
 	case "failure":
 		os.Exit(1)
@@ -123,6 +125,14 @@ func TestKnownBugStalledUnmapLosesAdjacentStores(t *testing.T) {
 		violation = fmt.Errorf("the file has %q instead of \"Rew\"", text)
 	}
 	knownbug.RequireFailure(t, "shared-byte-drops-mapped-stores", violation)
+}
+
+func TestKnownBugExitBeforeWritebackOverwritesRetry(t *testing.T) {
+	var violation error
+	if text := runJobBesideSharedByte(t, "signal during resize"); text != "Rld" {
+		violation = fmt.Errorf("the file has %q instead of \"Rld\"", text)
+	}
+	knownbug.ExpectFailure(t, "shared-byte-drops-mapped-stores", violation)
 }
 
 func TestSyncWaitsForDeferredWriteback(t *testing.T) {
