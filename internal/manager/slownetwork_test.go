@@ -2,6 +2,7 @@ package manager_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -15,18 +16,19 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/manager/health"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
-// startReaders reads 60 directories of 20 partitions until the returned function is called.
-func startReaders(t *testing.T, c cluster) (stopReaders func()) {
+// startReaders reads directoryCount directories in 20 partitions until the returned function is called.
+func startReaders(t *testing.T, c cluster, directoryCount int) (stopReaders func()) {
 	c.waitForCurrentVersion()
 	fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 20})
 	c.waitUntilSettled(time.Minute)
 	time.Sleep(10 * time.Second)
 	ctx, cancel := context.WithCancel(t.Context())
 	var readers sync.WaitGroup
-	for _, inode := range makeDirectories(t, fileSystem, "read", 60) {
+	for _, inode := range makeDirectories(t, fileSystem, "read", directoryCount) {
 		readers.Go(func() {
 			for clock.Sleep(ctx, 200*time.Millisecond) == nil {
 				if _, err := fileSystem.StatAt(t.Context(), inode, ""); !assert.NoError(t, err) {
@@ -52,7 +54,7 @@ func TestSlowNetworkLosesItsLeadersAndRegainsThem(t *testing.T) {
 		for _, serverCount := range []int{3, 6} {
 			t.Run(fmt.Sprint(roundTrip, "-", serverCount), func(t *testing.T) {
 				runCluster(t, testcluster.Config{ServerCount: serverCount}, func(t *testing.T, c cluster) {
-					defer startReaders(t, c)()
+					defer startReaders(t, c, 60)()
 					slow := c.Servers()[0]
 					c.setRoundTrip(slow, roundTrip, c.Servers()[1:]...)
 					c.waitUntil(10*time.Second, "the slow server leads nothing", func() bool { return c.getServerInfo(slow).LeaderCount == 0 })
@@ -89,7 +91,7 @@ func TestNetworkDelaysThatNameNoServer(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, testcluster.Config{ServerCount: 5}, func(t *testing.T, c cluster) {
 				defer c.Network.HealAll()
-				defer startReaders(t, c)()
+				defer startReaders(t, c, 60)()
 				injectDelay(c, c.Servers())
 				for range 20 {
 					time.Sleep(time.Second)
@@ -98,4 +100,21 @@ func TestNetworkDelaysThatNameNoServer(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBugOnlyReadServerKeepsItsSlowNetwork(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 5}, func(t *testing.T, c cluster) {
+		defer startReaders(t, c, 1)()
+		time.Sleep(15 * time.Second) // The delays of the set-up expire.
+		partitions := c.listPartitions("show")
+		index := slices.IndexFunc(partitions[1:], func(p *pb.PartitionInfo) bool { return p.Report.InodeCount > 0 }) + 1
+		slow := c.GetNode(partitions[index].LeaderName)
+		c.setRoundTrip(slow, 200*time.Millisecond, slices.DeleteFunc(c.Servers(), func(node *testcluster.Node) bool { return node == slow })...)
+		time.Sleep(15 * time.Second)
+		var violation error
+		if c.listPartitions("show")[index].LeaderName == slow.Name {
+			violation = errors.New("the slow server still leads the only partition that is read")
+		}
+		knownbug.ExpectFailure(t, "only-read-server-keeps-its-slow-network", violation)
+	})
 }
