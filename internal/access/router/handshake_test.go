@@ -170,6 +170,20 @@ func TestProbesOfASilentLeaderShareOneConnection(t *testing.T) {
 	})
 }
 
+func TestFirstProbeIgnoresAConnectionIntoTheLeadersZone(t *testing.T) {
+	runWithTLSGroup(t, 0, func(t *testing.T, g *tlsGroup) {
+		_, err := g.pool.GetPeer(t.Context(), "server-4:1")
+		require.NoError(t, err)
+		g.network.Isolate("server-1")
+		g.network.Isolate("server-4")
+		g.leader.Store(new("server-2:1"))
+		start := time.Now()
+		_, err = g.call(t, pb.Method_METHOD_READ, 10*time.Second)
+		require.NoError(t, err)
+		require.Less(t, time.Since(start), SilenceTimeout+probeInterval)
+	})
+}
+
 func TestFailoverFromALeaderWithoutAConnection(t *testing.T) {
 	for name, test := range map[string]struct {
 		queueCount int
