@@ -96,3 +96,7 @@ A stat is within 1.6 times the floor and a create within 1.15, so both are withi
 | Stat p50 within 1.5 times the floor's, and p99 within its | 1.6 and 1.5 times. The floor does not confirm its reads, and the confirmation is 8.7 ms of a stat. The 400 s before the faults had a median window p99 of 79. | Leases, which depend on clocks |
 | A zone's cut within 1.5 s | The probe saw 1.3 and 1.4 s in the short runs and 2.0 in the long one; the load saw 3.7 s in both short ones. The cut took up to 5 s to reach all machines, and followers keep naming a leader that only a client has lost. On 50 servers in virtual time, the load's longest call took 1.0 to 1.3 s after a cut at one instant, and 2.2, 2.8 and 3.8 s if the clients lost the zone up to 1, 2 and 3 s before the servers. That fits, but does not prove the cause. | Forwarding through a follower sooner than after 2 s. That delay exceeds the time for which followers name a failed leader, so it was left. |
 | A zone's return within 1 s | The rate dips by 7 to 21% for a second or two. The load's longest call was 2.7 s then, against 0.5 to 4.8 s in windows without a fault. | Machines on which that bound can be measured |
+
+## 5. The later changes, on 40 servers
+
+Question: the scheduler's queues and the probes have changed since the large run, and one machine could not add packet loss. With 3,000 clients, are overload, a cold start, and a zone's cut beside 1% of loss still free of errors?
