@@ -100,3 +100,13 @@ A stat is within 1.6 times the floor and a create within 1.15, so both are withi
 ## 5. The later changes, on 40 servers
 
 Question: the scheduler's queues and the probes have changed since the large run, and one machine could not add packet loss. With 3,000 clients, are overload, a cold start, and a zone's cut beside 1% of loss still free of errors?
+
+Commit 61969d91, one run each, on 15 more core-hours. None had an error or a wrong answer, and `fsck` was clean after the last.
+
+| Run | Frames/s | Stat p50; p99 (ms) | Longest stat (s) | Busiest server over the mean |
+|---|---|---|---|---|
+| One new file system, 15,000 offered | The offered rate from the fourth second | 13.3; 541 | 4.7 | 1.03 |
+| 50,000 offered | 31,443, and at least 28,300 in each second | 115; 311 | 1.9 | 1.18 |
+| 15,000, with 1% of the servers' packets lost, and a zone cut off for 20 s | 15,050 | 15.9; 172 | 2.2 | 1.38 |
+
+The overload's rate is above the rehearsal's, on other machines and with 4,800 tasks in progress in each process instead of 30,000. The two were not separated.

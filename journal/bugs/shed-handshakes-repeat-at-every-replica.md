@@ -23,3 +23,8 @@ The listener finishes every handshake, and sends notices while one is queued. A 
 
 `TestQueuedHandshakeFinishesOnItsFirstConnection`, `TestQueuedHandshakeIsNotRepeatedAtOtherReplicas`, `TestQueuedHandshakeIsNotRepeatedAtOtherManagers`,
 `TestOneFollowerServesCallsWhileTheLeaderQueuesTheHandshake` and `TestProbesOfASilentLeaderShareOneConnection`. `TestFailoverFromALeaderWithoutAConnection` bounds the stalls.
+
+## What remains
+
+In the tester's storm, the leader has 5% of a core, so 2,000 handshakes take it about as long as a call's timeout. In 2 of 11 later runs, one call of about 50,000 timed out: its handshake with the leader had not finished,
+and the follower refused it for overload. The others had longest calls of 15 to 27 s.

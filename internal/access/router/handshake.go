@@ -48,12 +48,12 @@ func (s *LeaderSearch) waitForHandshake(now time.Duration) bool {
 
 // limitHandshakes returns the replica to probe in place of target, if that would need a new connection: one whose handshake is in
 // progress, or a connected one unless probes have been unconfirmed for SilenceTimeout. In a group of over three replicas, that may be
-// in the leader's zone and as silent, so the first probe of a search prefers none.
+// in the leader's zone and as silent, so the first probe of a search prefers none, unless handshakes have been queued lately.
 func (s *LeaderSearch) limitHandshakes(target string, unconfirmedDuration time.Duration) string {
 	if hasMetNoFollower := len(s.visited) > 0 && !s.hasFollower; hasMetNoFollower || !isDisconnected(s.caller.pool.GetState(target)) {
 		return target
 	}
-	prefersConnected := unconfirmedDuration < SilenceTimeout && (s.hasFollower || len(s.entry.Replicas) <= 3)
+	prefersConnected := unconfirmedDuration < SilenceTimeout && (s.hasFollower || len(s.entry.Replicas) <= 3 || s.caller.pool.HadQueuedHandshake(latencyMemory))
 	substitute := s.findReplica(s.primary.address, func(state rpc.ConnectionState) bool {
 		return state.IsInHandshake() || isConnected(state) && prefersConnected
 	})

@@ -184,6 +184,24 @@ func TestFirstProbeIgnoresAConnectionIntoTheLeadersZone(t *testing.T) {
 	})
 }
 
+func TestFirstProbeReusesAConnectionAfterAQueuedHandshake(t *testing.T) {
+	runWithTLSGroup(t, 1, func(t *testing.T, g *tlsGroup) {
+		g.pool.Connect("server-1:1")
+		_, err := g.pool.GetPeer(t.Context(), "server-5:1")
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		g.network.ResetConnections("client", "server-1")
+		time.Sleep(time.Second)
+		g.entry.LeaderReplicaId = 3
+		g.network.Isolate("server-3")
+		g.leader.Store(new("server-5:1"))
+		expectedCount := g.countConnections()
+		_, err = g.call(t, pb.Method_METHOD_READ, 10*time.Second)
+		require.NoError(t, err)
+		require.Equal(t, expectedCount, g.countConnections())
+	})
+}
+
 func TestFailoverFromALeaderWithoutAConnection(t *testing.T) {
 	for name, test := range map[string]struct {
 		queueCount int

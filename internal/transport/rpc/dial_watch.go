@@ -43,6 +43,7 @@ func (w *dialWatch) connect(ctx context.Context, network Network, address string
 func (w *dialWatch) finish() {
 	w.caller.handshake.Store(nil)
 	if pool := w.caller.pool; w.noticeCount.Load() > 0 {
+		pool.lastQueuedAt.Store(new(time.Now()))
 		pool.queuedCount.Add(-1)
 		if pool.transport.Local().Role == RoleClient { // A new connection would wait in the listener's queue again.
 			w.caller.lastSlowResponse.Store(new(time.Now()))

@@ -40,6 +40,8 @@ type Pool struct {
 	goroutines     sync.WaitGroup
 	// queuedCount is the number of handshakes in progress that have had a notice.
 	queuedCount atomic.Int32
+	// lastQueuedAt is the end of the last such handshake, or nil.
+	lastQueuedAt atomic.Pointer[time.Time]
 
 	mutex       sync.Mutex
 	connections map[string]*clientConn
@@ -189,6 +191,12 @@ func (p *Pool) GetState(address string) ConnectionState {
 
 // HasQueuedHandshake reports whether a handshake in progress has had a notice from its listener.
 func (p *Pool) HasQueuedHandshake() bool { return p.queuedCount.Load() > 0 }
+
+// HadQueuedHandshake reports whether such a handshake is in progress, or has ended within the last period.
+func (p *Pool) HadQueuedHandshake(period time.Duration) bool {
+	last := p.lastQueuedAt.Load()
+	return p.HasQueuedHandshake() || last != nil && time.Since(*last) < period
+}
 
 // IsQueued reports whether GetState is StateQueued. It takes no mutex unless HasQueuedHandshake.
 func (p *Pool) IsQueued(address string) bool {
