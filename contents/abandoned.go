@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"syscall"
 
@@ -206,7 +207,7 @@ func (c *commit) findConflict(base, v *view, written client.ByteRange) (bool, er
 	if err := c.requireExtents(v, written.Start, written.End); err != nil {
 		return false, err
 	}
-	origins, err := c.traceCompactions(base.extents, v.extents.intersect(written.Start, written.End))
+	origins, err := c.traceCompactions(base.extents, v.extents.intersect(written.Start, written.End), math.MaxInt)
 	if isSame := hasSameExtents(base.extents, origins, written.Start, written.End); err != nil || isSame || c.batch.kind != kindMerge {
 		return !isSame, err
 	}
@@ -218,8 +219,8 @@ func (c *commit) findConflict(base, v *view, written client.ByteRange) (bool, er
 }
 
 // traceCompactions replaces each of extents that a compaction has written by its sources, until it is part of base or comes from a write.
-// An extent whose object was collected or is damaged stays, and so counts as a write.
-func (c *commit) traceCompactions(base, extents extentList) (origins extentList, err error) {
+// An extent whose object was collected or is damaged stays, and so counts as a write. It stops after maxCount origins, since each can cost a read.
+func (c *commit) traceCompactions(base, extents extentList, maxCount int) (origins extentList, err error) {
 	if c.sources == nil {
 		c.sources = map[uint64]extentList{}
 	}
@@ -234,12 +235,14 @@ func (c *commit) traceCompactions(base, extents extentList) (origins extentList,
 				c.sources[extent.ObjectID] = sources
 			}
 			if sources != nil {
-				if traced, err = c.traceCompactions(base, sources.intersect(extent.Offset, extent.End())); err != nil {
+				if traced, err = c.traceCompactions(base, sources.intersect(extent.Offset, extent.End()), maxCount-len(origins)); err != nil {
 					return nil, err
 				}
 			}
 		}
-		origins = append(origins, traced...)
+		if origins = append(origins, traced...); len(origins) >= maxCount {
+			break
+		}
 	}
 	return origins, nil
 }
@@ -250,7 +253,7 @@ func (c *commit) applyMerge(current conditions, stored []byte, offset uint64) (s
 	var base, origins extentList
 	if d, v := current.departures[nil], current.view; d != nil && d.hasSucceeded && current.bases[d].getVersion() != v.getVersion() {
 		base = current.bases[d].extents
-		if origins, err = c.traceCompactions(base, v.extents.intersect(offset, offset+uint64(len(stored)))); err != nil {
+		if origins, err = c.traceCompactions(base, v.extents.intersect(offset, offset+uint64(len(stored))), math.MaxInt); err != nil {
 			return 0, err
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -183,5 +184,26 @@ func TestCompactionLeavesALostObjectInPlace(t *testing.T) {
 		require.Less(t, readCount.Load(), int64(3*count))
 		require.LessOrEqual(t, len(f.listExtents(number)), 24)
 		require.Equal(t, strings.Repeat("b", count), f.read(file, 1, count))
+	})
+}
+
+func TestRefusedWriteAtTheEndReadsFewSourcesOfACompaction(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		const appendCount = 200
+		file, other := f.open(f.addMachine(contents.Config{})), f.open(f.observer)
+		for offset := range int64(appendCount) {
+			f.commit(other, "a", offset)
+			time.Sleep(time.Second)
+		}
+		require.NoError(t, file.Refresh(f.ctx))
+		var readCount atomic.Int64
+		f.store.SetFault(func(step object.Step, _ string) error {
+			if step == object.StepRead {
+				readCount.Add(1)
+			}
+			return nil
+		})
+		require.ErrorIs(t, file.TryWriteAt(f.ctx, make([]byte, appendCount), 0), syscall.EUCLEAN)
+		require.Less(t, readCount.Load(), int64(12), "one object for each level of compaction")
 	})
 }

@@ -135,7 +135,7 @@ func (c *commit) requireHole(v *view, start, end uint64) error {
 	if err := c.requireExtents(v, start, end); err != nil {
 		return err
 	}
-	if origins, err := c.traceCompactions(nil, v.extents.intersect(start, end)); err != nil || len(origins) == 0 {
+	if origins, err := c.traceCompactions(nil, v.extents.intersect(start, end), 1); err != nil || len(origins) == 0 {
 		return err
 	}
 	return syscall.EUCLEAN
