@@ -145,7 +145,7 @@ Profile-guided optimization by itself, with a new profile, in three alternating 
 
 ## What bounds the goals
 
-The final figures are in [docs/performance.md](../docs/performance.md#frame-output): 0.29 saturated and 0.44 at the studio's load. d5f92b9 needs 0.26 and 0.48, with leases.
+The final figures are in [former-figures.md](former-figures.md#frame-output-of-a71786e): 0.29 saturated and 0.44 at the studio's load. d5f92b9 needs 0.26 and 0.48, with leases.
 
 This roofline replaces the one above, which came from a profile. An echo server in C, outside the repository, ran with the servers, CPUs and client counts of the two loads. It polls
 every 400 µs and answers 128 bytes. With confirmations, each request first makes a round trip to one of six peers (one, when saturated), in one packet per peer and poll. With syncs, a second

@@ -29,6 +29,38 @@ rangefs bench --local --server-count 12 --server-cpus 0-15 --client-cpus 16-31 -
 **The sections below have not been measured again.** Unless a figure says otherwise, it describes commit d5f92b9, whose leader leases, path leases,
 name filters and shared polling no longer exist. Calls through a [mount](../docs/mount.md) are several times slower than they were then.
 
+## Frame output of a71786e
+
+Three alternating runs of each build, with the seeds 1, 2 and 3; "this release" is commit a71786e. The baselines are commit 1bb32ed, and d5f92b9, whose reads rely on leases and so on clocks.
+Both ran with `--disable-shared-polling`, and 1bb32ed with `--disable-path-cache`, which are the defaults of their clients. No run had an error or a wrong answer.
+Ratios are those of the medians to 1bb32ed.
+
+| | This release | 1bb32ed | d5f92b9 | Ratio | Goal |
+|---|---|---|---|---|---|
+| Saturated: server µs per frame | 421 to 489 | 1,409 to 1,574 | 375 to 444 | 0.29 | 0.25, **missed** |
+| Saturated: frames/s | 15,077 to 17,124 | 4,793 to 5,213 | 17,498 to 20,532 | 3.4 | |
+| The studio's load per server: server µs per frame | 1,386 to 1,411 | 3,143 to 3,166 | 1,413 to 1,547 | 0.44 | 0.40, **missed** |
+| There: read p99 of the worst window, ms | 2.8 | 30 to 35 | 1.7 | | 3 |
+| There: write p99 of the worst window, ms | 5.8 to 6.3 | 35 to 84 | 5.1 to 5.8 | | 7 |
+
+| One run each: server µs per frame | This release | 1bb32ed | Ratio | Goal |
+|---|---|---|---|---|
+| Saturated, with `--tls` | 558 | 1,822 | 0.31 | 0.25, **missed** |
+| The studio's load, with `--tls` | 1,588 | 3,175 | 0.50 | 0.40, **missed** |
+| Saturated, on 12 servers with 12 cores | 611 | 2,070 | 0.30 | 0.25, **missed** |
+
+The goal of 2,000 frames/s per server core for ten minutes is **missed**: that is about the saturated rate. Short runs meet the limits at 1,000 per core.
+The one run of ten minutes, at 875, met them until the churn began and missed them in that last third. The highest rate that holds throughout is not known. One run each:
+
+| Frames/s | Server cores | Per core | Duration | Worst window: read p99; write p99 (limits 5; 10 ms) |
+|---|---|---|---|---|
+| 8,000 | 8 | 1,000 | 12 s | 4.0; 9.2 |
+| 7,000 | 8 | 875 | 12 s | 4.0; 8.5 |
+| 7,000 | 8 | 875 | 10 minutes | 7.0; 16.1, **missed**. Before the churn, the table's rows of 50 s had at most 3.7; 9.0. |
+| 14,000 | 16 | 875 | 15 s | 4.6; 10.2, **missed** |
+
+The ten minutes had no error or wrong answer, a longest call of 54 ms, and a mkdir p99 of 22 ms, which misses its limit of 20.
+
 ## Targets on one machine
 
 Ranges cover three runs. The first column is from a machine with the highest CPU weight on its host, and almost no steal time. The second is

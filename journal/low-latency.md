@@ -69,6 +69,31 @@ The polls within a cycle end after 2 ms. The prototype's did not, so a flood fro
 **A loop per core was not built.** Eight servers of one worker each stand in for it: at 11,000 frames/s they needed 5.7 cores instead of 5.0, for the same p99. Each loop would batch a third as much,
 and could not take over from one that waits for a CPU. Every option above that added a runnable thread lost.
 
+## Whole runs
+
+Alternating runs on one host, where 65ef5a25 saturated at 15,276 frames/s. The new build also has the fixes of the churn's own costs, so the gain is that of both. Each rate followed from the results before it.
+
+| Duration | Build | Frames/s | Worst window: write; read p99, ms | Windows within the limits | Steal time, s |
+|---|---|---|---|---|---|
+| 90 s | 65ef5a25 | 6,100; **5,300**; 5,600 | 10.8; 4.4, **8.7; 3.8**, 12.5; 4.9 | 8, **9** and 8 of 9 | 1; 1; 5 |
+| 90 s | New | 8,900; **7,600**; 8,200 | 14.6; 7.3, **6.3; 2.9**, 1,442; 1,311 | 7, **9** and 0 of 9 | 4; 1; 666 |
+| 10 minutes | 65ef5a25 | 4,700 | 65.5; 36.9 | 49 of 60 | 340 |
+| 10 minutes | New | **7,000** | **6.3; 2.9** | **60 of 60** | 21 |
+| 10 minutes | 65ef5a25 | 4,100 | 13.8; 7.0 | 55 of 60 | 5 |
+| 10 minutes | New | 7,600 | 16.9; 8.2 | 54 of 60 | 21 |
+
+The target was 1.5 times the highest rate of 65ef5a25 for ten minutes. These runs agree with it, and do not prove it. There were two pairs instead of three, and no rate at which 65ef5a25 held.
+Its first run was spoiled by steal time, though a window of its churn missed too, at 10.5 ms. Its second missed before the churn, while a frame cost a quarter more than usual, which suggests a slow phase of the host.
+The miss of the new build at 7,600 lasted for the first minute of the churn, and the run at 8,900 missed there too; the cause was not examined. In runs of 90 s the ratio was 1.43, with the step above it spoiled.
+The margins differ more than the rates: a typical window had a write p99 of 5.2 ms at 7,000 frames/s, against 8 to 9 ms for 65ef5a25 at 4,100 and 4,700.
+
+| Three alternating runs, server µs per frame | 65ef5a25 | fe57be14 |
+|---|---|---|
+| Saturated | 457, 422, 421 | 478, 424, 417 |
+| The studio's load | 1,488, 1,351, 1,402 | 1,408, 1,402, 1,319 |
+
+A build with the race detector and the policy forced on ran the main job for 50 s while each server was paused twice, with no race, error or wrong answer. The simulation has no event loop, and never sets the policy.
+
 ## What stands in the way
 
 At the highest rate the servers use 6.3 of 8 cores, and a frame costs 1.5 times what it does saturated.
