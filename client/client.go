@@ -376,7 +376,8 @@ func (c *Client) attachFileSystem(ctx context.Context, info *pb.FileSystemInfo, 
 	return newFileSystem(state, c.credentials), nil
 }
 
-// DeleteFileSystem deletes a file system with all its contents.
+// DeleteFileSystem deletes the metadata of a file system, with its trash and snapshots. The objects in its data
+// directory stay until `rangefs gc --deleted-file-system`.
 func (c *Client) DeleteFileSystem(ctx context.Context, name string) error {
 	return c.DeleteFileSystemWithID(ctx, name, 0)
 }

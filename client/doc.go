@@ -18,8 +18,12 @@
 // Errors are of type [*io/fs.PathError] or [*os.LinkError], and match one of these with [errors.Is]:
 //
 //   - a [syscall.Errno]: the final result. ESTALE means that an inode number no longer exists.
+//   - [ErrBlocked]: an administrator has blocked the host.
 //   - [ErrUnavailable]: the call had no effect and will have none. It is safe to repeat.
 //   - [ErrUnknownOutcome]: the mutation may have been applied, or may still be, at most once.
+//
+// The last two also match the context's error or [ErrClosed] if that ended the call, and [ErrRateLimited] if the host's
+// limit has delayed it. A mismatch of certificates, protocol version or cluster matches none of these, and is not retried.
 //
 // The client retries through failovers by itself, until Config.Timeout or the end of the context.
 package client

@@ -24,7 +24,11 @@ contents:
   - {src: dist/staging/completion.bash, dst: /usr/share/bash-completion/completions/rangefs}
   - {src: dist/staging/completion.zsh, dst: /usr/share/zsh/vendor-completions/_rangefs}
   - {src: dist/staging/completion.fish, dst: /usr/share/fish/vendor_completions.d/rangefs.fish}
-  - {src: docs, dst: /usr/share/doc/rangefs, type: tree}
+  # The repository's layout, so that the manual's relative links resolve.
+  - {src: README.md, dst: /usr/share/doc/rangefs/README.md}
+  - {src: CHANGELOG.md, dst: /usr/share/doc/rangefs/CHANGELOG.md}
+  - {src: docs, dst: /usr/share/doc/rangefs/docs, type: tree}
+  - {src: journal, dst: /usr/share/doc/rangefs/journal, type: tree}
 scripts:
   postinstall: packaging/postinstall.sh
   preremove: packaging/preremove.sh
