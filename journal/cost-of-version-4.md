@@ -26,7 +26,19 @@ Each of its three runs was 1 to 7% slower than the one before it, so a small cos
   a [hung storage](storage-errors.md) does not hold its caller. See below.
 - `sync` takes a third longer into rangefs and about twice as long to a local disk. It makes [more checks](sync.md), and reads the storage in the same way.
 
-Frames through a mount were not timed.
+## Frames through a mount
+
+Commit 65ef5a25 against 2b5fcf8d, likewise, with `rangefs dev` and one default mount. No answer was wrong.
+
+| Workload | 65ef5a25 | 2b5fcf8d |
+|---|---|---|
+| `rangefs bench --mount DIR --duration 8s`, frames/s | 605 to 626 | 552 to 603 |
+| Its write of a frame: p50; p99.9, ms | 6.5 to 6.7; 12 to 13 | 6.8 to 7.6; 18 to 24 |
+| 16 processes whose listings stat every entry, frames/s | 111 to 129 | 111 to 126 |
+| `tar x` of 1,000 files, s | 5.1 to 6.9 | 5.2 to 6.2 |
+| `rm -r` of them, s | 2.2 to 2.6 | 2.2 to 2.5 |
+
+The median of the first row is 7% lower. The two slower runs of 2b5fcf8d also waited longest for the host's CPUs, so the cost may be smaller.
 
 ## Reads without a goroutine
 
