@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -148,17 +149,28 @@ func (f *FileSystem) CheckReferences(ctx context.Context, partition uint64, obje
 	return result, nil
 }
 
+// IsObjectReferenced is CheckReferences for a caller that deletes nothing, so a hold does not fail it, except on a server of cluster version 3.
+func (f *FileSystem) IsObjectReferenced(ctx context.Context, object ObjectReference) (bool, error) {
+	o := f.newOperation(ctx)
+	report, checkedCount, err := o.readGarbage(pb.ReadKind_READ_KIND_CHECK_REFERENCES, object.Inode, []ObjectReference{object}, 0)
+	if checkedCount == 0 {
+		return false, wrapPathError("check references", formatInode(object.Inode), cmp.Or(err, errMalformedResponse))
+	}
+	return len(report.Objects) == 0, nil
+}
+
+// readGarbage returns a report with EBUSY too.
 func (o *operation) readGarbage(kind pb.ReadKind, partition uint64, objects []ObjectReference, limit int) (report GarbageReport, checkedCount int, err error) {
 	x := o.client.acquireExchange()
 	defer o.client.releaseExchange(x)
 	read := x.setRead(kind, partition, "")
 	read.Objects, read.Limit = encodeObjectReferences(objects), uint32(limit)
-	if err := o.execute(x); err != nil {
+	if err = o.execute(x); err != nil && !errors.Is(err, syscall.EBUSY) {
 		return report, 0, err
 	}
 	encoded := x.response.Garbage
 	if encoded == nil {
-		return report, 0, errMalformedResponse
+		return report, 0, cmp.Or(err, errMalformedResponse)
 	}
 	report = GarbageReport{
 		HasMore: x.response.HasMore, UploadEpoch: encoded.State.GetUploadEpoch(), IsUpgraded: encoded.State.GetIsUpgraded(),
@@ -172,5 +184,5 @@ func (o *operation) readGarbage(kind pb.ReadKind, partition uint64, objects []Ob
 	for _, object := range encoded.Objects {
 		report.Objects = append(report.Objects, ObjectReference{Inode: object.Inode, ObjectID: object.ObjectId})
 	}
-	return report, int(encoded.CheckedCount), nil
+	return report, int(encoded.CheckedCount), err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"strconv"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -27,12 +28,15 @@ const (
 func (file *openFile) classifyWrite(in *fuse.WriteIn, current systemCall) (kind writeKind, isKnown bool) {
 	var flags uint64
 	switch current.number {
-	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE:
+	case unix.SYS_WRITE, unix.SYS_WRITEV, unix.SYS_PWRITE64, unix.SYS_PWRITEV, unix.SYS_SENDFILE, unix.SYS_SPLICE, unix.SYS_COPY_FILE_RANGE,
+		^i386Writev, ^i386Pwritev:
 		isKnown = true
 	case unix.SYS_PWRITEV2:
 		flags, isKnown = current.arguments[5], true
 	case unix.SYS_IO_SUBMIT:
 		flags, isKnown = current.readSubmittedFlags(in.Pid)
+	default:
+		isKnown = isDumpingCore(in.Pid)
 	}
 	if !isKnown {
 		file.hadUnknownWrite.Store(true)
@@ -44,6 +48,17 @@ func (file *openFile) classifyWrite(in *fuse.WriteIn, current systemCall) (kind 
 		return writeAmbiguous, false
 	}
 	return writeAtOffset, isKnown
+}
+
+// isDumpingCore reports whether a thread is writing a core file. Its system call is then the one that the signal has ended.
+func isDumpingCore(threadID uint32) bool {
+	const flagsIndex, dumpingFlag = 6, 0x200 // PF_DUMPCORE
+	fields := readStatFields(threadID)
+	if len(fields) <= flagsIndex {
+		return false
+	}
+	flags, _ := strconv.ParseUint(fields[flagsIndex], 10, 32)
+	return flags&dumpingFlag != 0
 }
 
 // readSubmittedFlags returns the append flags of the requests of io_submit(2), if all have the same.

@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const i386Pread64 = 180
+const i386Writev, i386Pread64, i386Pwritev = 146, 180, 334
 
 // i386Numbers maps system calls of i386 to those of amd64. It omits the calls with vectors, whose layout differs.
 var i386Numbers = map[int]int{

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -27,4 +28,13 @@ func TestWorkerOfIOUringDoesNotShowItsCreatorsCall(t *testing.T) {
 	current, err := parseSystemCall(fmt.Sprintf("%d 0x3 0x7ffc10 0x1000 0x0 0x0 0x0 0x0 0x0\n", unix.SYS_PREAD64), 0)
 	require.NoError(t, err)
 	require.Equal(t, systemCall{number: unix.SYS_IO_URING_ENTER}, current)
+}
+
+func TestVectorWriteOf32BitProgramIsNotAmbiguous(t *testing.T) {
+	const i386Pwritev2 = 379
+	for number, expected := range map[int]writeKind{i386Writev: writeAtOffset, i386Pwritev: writeAtOffset, i386Pwritev2: writeAmbiguous} {
+		current := systemCall{number: number}
+		kind, _ := new(openFile).classifyWrite(new(fuse.WriteIn), current.convertFrom32Bit())
+		require.Equal(t, expected, kind, "system call %d", number)
+	}
 }

@@ -443,3 +443,19 @@ func TestInvisibleAppendSurvivesALaterAppendOfAnotherMount(t *testing.T) {
 	require.NoError(t, errors.Join(appendWithFlag(file, "a"), writeDurably(otherPath, os.O_APPEND, "b"), file.Close()))
 	requireText(t, "ab", otherPath)
 }
+
+func TestCoreDumpIsBuffered(t *testing.T) {
+	if pattern, err := os.ReadFile("/proc/sys/kernel/core_pattern"); err != nil || string(pattern) != "core\n" {
+		t.Skipf("kernel.core_pattern is %q, expected core", pattern)
+	}
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	directory := f.mount().Path("")
+	runScript(t, `cd "$1"; ulimit -c unlimited; sh -c 'text=$(yes | head -c 4000000); kill -SEGV $$' || true`, directory)
+	names := listNames(t, directory)
+	require.Len(t, names, 1)
+	status := getStatus(t, directory+"/"+names[0])
+	const pageSize = 4096
+	require.Greater(t, status.Size, int64(4_000_000))
+	require.Less(t, len(f.listObjects(status.Ino)), int(status.Size/pageSize/20), "one object for each commit")
+}

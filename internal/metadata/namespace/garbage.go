@@ -106,15 +106,12 @@ func (t *Tables) readGarbage(view ReadView, caller *pb.Credentials, read *pb.Rea
 	report := &pb.GarbageReport{State: t.contents, QueuedObjectCount: uint64(t.trees[tableGarbage].Len()), RemovedInodeCount: uint64(t.trees[tableRemoved].Len())}
 	report.TrashRowCount, report.IsPurgingTrash = uint64(t.TrashRowCount()), t.hasPurgedTrash()
 	response.Garbage = report
-	switch {
-	case read.Kind == pb.ReadKind_READ_KIND_LIST_GARBAGE:
+	if read.Kind == pb.ReadKind_READ_KIND_LIST_GARBAGE {
 		response.HasMore = t.listGarbage(read, report)
-	case len(t.contents.GetHolds()) > 0:
-		return syscall.EBUSY
-	default:
-		t.checkReferences(view, read.Objects, report)
+		return 0
 	}
-	return 0
+	t.checkReferences(view, read.Objects, report) // The errno of a hold stops a collector. fsck still uses the report.
+	return errnoUnless(len(t.contents.GetHolds()) == 0, syscall.EBUSY)
 }
 
 func (t *Tables) listGarbage(read *pb.Read, report *pb.GarbageReport) (hasMore bool) {

@@ -175,10 +175,10 @@ func (c contentsChecker) checkBatch(ctx context.Context, batch []byte, reportDam
 		}
 		damage, err := c.findExtentDamage(ctx, number, extent, buffer[:])
 		if damage != "" {
-			// A collector may have deleted the object since the cut, unless there is a hold or an unchecked recovery.
-			var checked client.GarbageReport
-			checked, err = c.fileSystem.CheckReferences(ctx, number, []client.ObjectReference{{Inode: number, ObjectID: extent.ObjectID}})
-			if errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.ENOTSUP) || err == nil && len(checked.Objects) == 0 {
+			// A collector may have deleted the object since the cut. If the server cannot tell, the damage counts.
+			var isReferenced bool
+			isReferenced, err = c.fileSystem.IsObjectReferenced(ctx, client.ObjectReference{Inode: number, ObjectID: extent.ObjectID})
+			if isReferenced || errors.Is(err, syscall.EBUSY) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.ENOTSUP) {
 				reportDamage(number, damage)
 				damagedNumber, err = number, nil
 			}

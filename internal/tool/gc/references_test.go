@@ -233,6 +233,20 @@ func TestFsckReadsFilesThatMoveAfterTheCut(t *testing.T) {
 	})
 }
 
+func TestFsckBesideANewHoldReportsOnlyReferencedObjects(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		numbers := f.createFiles(t, 3, "first")
+		require.NoError(t, f.store.DeleteObject(t.Context(), object.FormatKey(numbers[0], f.getReference(numbers[0]).ObjectID)))
+		report := f.RequireConsistent()
+		f.overwrite(t, "other", numbers[1:]...)
+		require.EqualValues(t, 2, f.collect(t, immediately).DeletedObjectCount)
+		f.writeDump(f.withHold("nightly"))
+		require.NoError(t, fsck.CheckContents(t.Context(), f.client, f.fileSystem, f.directory, report))
+		require.Len(t, report.Problems, 1)
+		require.Contains(t, fmt.Sprint(report.Problems), `"/0/file": at offset 0`)
+	})
+}
+
 func TestFsckReadsTheContentFilesOfSnapshots(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		number := f.createContentFile("former", 5, []byte("first"))
