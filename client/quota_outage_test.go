@@ -13,7 +13,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -208,7 +207,8 @@ func TestQuotaAdmitsNothingBeyondItsLimitWhileItsPartitionIsLost(t *testing.T) {
 	})
 }
 
-func TestKnownBugMovesStarveACallAtTheQuota(t *testing.T) {
+// Each move is a decrease that an audit subtracts, although it makes no room.
+func TestMovesStarveNoCallAtTheQuota(t *testing.T) {
 	const moverCount = 32
 	runWithDefaults(t, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})
@@ -235,38 +235,46 @@ func TestKnownBugMovesStarveACallAtTheQuota(t *testing.T) {
 			})
 		}
 		time.Sleep(700 * time.Millisecond)
-		var violation error
-		if duration := measure(func() { _, _ = u.Create(f.ctx, "show/new", 0o644) }); duration > 3*time.Second {
-			violation = fmt.Errorf("the create has waited for the end of the moves, for %v", duration)
-		}
+		duration := measure(func() {
+			for index := range 3 { // The total lacks the moves in flight, so it can also admit a call.
+				if _, err := u.Create(f.ctx, fmt.Sprint("show/new-", index), 0o644); err != nil {
+					require.ErrorIs(t, err, syscall.EDQUOT)
+				}
+			}
+		})
 		require.NoError(t, movers.Wait())
-		knownbug.ExpectFailure(t, "quota-stays-reached-in-outage", violation)
+		require.Less(t, duration, 3*time.Second, "a create has waited for the end of the moves")
 	})
 }
 
-// The tree is empty, but the partition that has emptied it is lost before its report.
-func TestKnownBugCallBelowTheQuotaWaitsForALostPartition(t *testing.T) {
-	runWithLostPartition(t, func(t *testing.T, f *fixture, u user, healthy [2]uint64, lost uint64, isolateMajority func()) {
-		f.moveDirectory(u, healthy[0], "show")
-		f.moveDirectory(u, lost, "show/lost")
-		f.createSized(u, "show/lost/large", 550)
-		f.check(u.Create(f.ctx, "show/own", 0o644))
-		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 1000}))
-		time.Sleep(usageDelay)
-		require.NoError(t, u.Truncate(f.ctx, "show/lost/large", 551)) // Its round of reports delays the next one.
-		time.Sleep(300 * time.Millisecond)
-		require.NoError(t, u.Truncate(f.ctx, "show/lost/large", 0))
-		isolateMajority()
-		err := u.Truncate(f.ctx, "show/own", 1000)
-		if err != nil {
-			require.ErrorIs(t, err, client.ErrUnavailable)
-		}
-		knownbug.ExpectFailure(t, "quota-stays-reached-in-outage", err)
-	})
+// Both runs are the same for the partitions that remain, and the right answers differ. So the call can only wait.
+func TestCallThatOnlyALostPartitionCanDecideWaitsForIt(t *testing.T) {
+	for unreportedSize, expected := range map[int64]error{0: nil, 550: syscall.EDQUOT} {
+		t.Run(fmt.Sprint("unreportedSize=", unreportedSize), func(t *testing.T) {
+			runWithLostPartition(t, func(t *testing.T, f *fixture, u user, healthy [2]uint64, lost uint64, isolateMajority func()) {
+				f.moveDirectory(u, healthy[0], "show")
+				f.moveDirectory(u, lost, "show/lost")
+				f.createSized(u, "show/lost/large", 550)
+				f.check(u.Create(f.ctx, "show/own", 0o644))
+				require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 1000}))
+				time.Sleep(usageDelay)
+				require.NoError(t, u.Truncate(f.ctx, "show/lost/large", 551)) // Its round of reports delays the next one.
+				time.Sleep(300 * time.Millisecond)
+				require.NoError(t, u.Truncate(f.ctx, "show/lost/large", unreportedSize))
+				isolateMajority()
+				usage, err := u.GetUsage(f.ctx, "show")
+				require.NoError(t, err)
+				require.EqualValues(t, 551, usage.Bytes)
+				require.ErrorIs(t, u.Truncate(f.ctx, "show/own", 1000), client.ErrUnavailable)
+				f.Network.HealAll()
+				require.ErrorIs(t, u.Truncate(f.ctx, "show/own", 1000), expected)
+			})
+		})
+	}
 }
 
 // The quota's partition is lost after it has announced a new limit, and before it has answered the first query about it.
-func TestKnownBugNewQuotaBlocksGrowthWhileItsPartitionIsLost(t *testing.T) {
+func TestNewQuotaAdmitsGrowthWhileItsPartitionIsLost(t *testing.T) {
 	runWithLostPartition(t, func(t *testing.T, f *fixture, u user, healthy [2]uint64, lost uint64, isolateMajority func()) {
 		f.moveDirectory(u, healthy[1], "other")
 		f.moveDirectory(u, lost, "show")
@@ -277,11 +285,8 @@ func TestKnownBugNewQuotaBlocksGrowthWhileItsPartitionIsLost(t *testing.T) {
 		require.NoError(t, u.SetQuota(f.ctx, "show", client.Quota{MaxBytes: 1000}))
 		time.Sleep(100 * time.Millisecond)
 		isolateMajority()
-		_, err := u.SetAttrAt(f.ctx, file, "", client.AttributeChange{Fields: client.FieldSize, Size: 11})
-		if err != nil {
-			require.ErrorIs(t, err, client.ErrUnavailable)
-		}
-		knownbug.ExpectFailure(t, "quota-stays-reached-in-outage", err)
+		f.check(u.SetAttrAt(f.ctx, file, "", client.AttributeChange{Fields: client.FieldSize, Size: 1000}))
+		require.ErrorIs(t, getError(u.SetAttrAt(f.ctx, file, "", client.AttributeChange{Fields: client.FieldSize, Size: 1001})), client.ErrUnavailable)
 	})
 }
 

@@ -142,3 +142,22 @@ func TestQuotaAdmitsNothingBeyondItsLimitBesideVerySlowDisks(t *testing.T) {
 		require.Error(t, getError(u.Create(f.ctx, "show/excess", 0o644)))
 	})
 }
+
+// A refusal commits two attempts of the call, and nothing for its audit or its check. A commit can wait for a running sync.
+func TestQuotaRefusalTakesTwoCommits(t *testing.T) {
+	const syncLatency = 3 * time.Second
+	for _, directory := range []string{"show", "show/a/b/c"} {
+		t.Run(directory, func(t *testing.T) {
+			runBelowQuota(t, func(t *testing.T, f *fixture, u user, deepest string) {
+				f.createSized(u, "show/other", 450)
+				f.waitForRefusal(u, deepest, usageDelay)
+				time.Sleep(usageDelay)
+				for _, server := range f.Servers() {
+					server.Disk.SetSyncLatency(syncLatency)
+					defer server.Disk.SetSyncLatency(0)
+				}
+				require.Less(t, measure(func() { require.ErrorIs(t, getError(u.Create(f.ctx, directory+"/new", 0o644)), syscall.EDQUOT) }), 5*syncLatency)
+			})
+		})
+	}
+}

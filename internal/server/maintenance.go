@@ -78,7 +78,6 @@ func (r *replica) maintain(now time.Duration) {
 	}
 	if r.getStatus().hasQuotas {
 		r.auditQuotas(now)
-		r.checkQuotas()
 		r.announceByteLimits(now)
 		r.announceNearQuota(now)
 	}

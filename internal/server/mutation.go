@@ -110,6 +110,8 @@ func (e *exchange) buildCommand(path checkedPath, command *pb.PartitionCommand) 
 		err = newVersionError(namespace.GetRequiredVersion(mutation))
 	case target.defersRemoval(mutation):
 		err = errUncheckedRecovery
+	case target.isMovePaused(mutation):
+		err = errMovePaused
 	case e.request.SkipsSlowParticipant:
 		err = target.executor.CheckParticipant(mutation)
 	}
@@ -123,7 +125,8 @@ func (e *exchange) buildCommand(path checkedPath, command *pb.PartitionCommand) 
 		mutation.ArrivalIndex = target.getStatus().appliedIndex
 	}
 	*command = pb.PartitionCommand{Mutation: mutation, Credentials: &e.credentials, Session: &e.session, CheckedTerm: path.term}
-	return target.completeCommand(command) || target.executor.IsDirect(mutation), nil
+	mayAwaitQuota := mutation.ArrivalIndex != 0 && target.executor.IsRepeated(&e.session)
+	return target.completeCommand(command) || !mayAwaitQuota && target.executor.IsDirect(mutation), nil
 }
 
 func (e *exchange) executeMutation(path checkedPath) {

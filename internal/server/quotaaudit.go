@@ -36,31 +36,29 @@ var (
 	errRouteIsStale = errors.New("the server's route lacks a partition that has reported usage")
 )
 
-// quotaAuditor is the leader's state of the audits that namespace.Tables.ListAuditWork asks for.
+// quotaAuditor is the leader's state of the audits of version 3, which namespace.Tables.ListAuditWork asks for.
 type quotaAuditor struct {
 	isRunning atomic.Bool
 	// lastReview is the time at which the results of earlier audits were examined, or the last audit ended. Only the holder of
 	// isRunning uses it.
 	lastReview time.Duration
-	// workEnded signals the end of each audit and of each check.
-	workEnded broadcast
 }
 
 // StartQuotaWork implements transaction.Replica.
 func (r *replica) StartQuotaWork() <-chan struct{} {
-	ended, isDemanded := r.usage.auditor.workEnded.getSignal(), false
-	r.Inspect(func(state *partition.Partition) {
-		isDemanded = state.GetTables().ListAuditWork(false) != nil || len(state.GetTables().ListCheckDemands()) > 0
-	})
-	if !isDemanded {
+	ended := r.usage.work.ended.getSignal()
+	if r.usage.work.isRunning() {
+		return ended
+	}
+	var isDemanded bool
+	if r.Inspect(func(state *partition.Partition) { isDemanded = state.GetTables().ListAuditWork(false) != nil }); !isDemanded {
 		return nil
 	}
 	r.auditQuotas(r.server.clock.Now())
-	r.checkQuotas()
 	return ended
 }
 
-// auditQuotas starts the audits that are due. It does not block.
+// auditQuotas starts the audits of version 3 that are due. It does not block.
 func (r *replica) auditQuotas(now time.Duration) {
 	auditor, term := &r.usage.auditor, r.GetServingTerm()
 	if term == 0 || auditor.isRunning.Swap(true) {
@@ -77,44 +75,32 @@ func (r *replica) auditQuotas(now time.Duration) {
 		return
 	}
 	r.server.tasks.spawn(func(ctx context.Context) {
-		defer auditor.workEnded.notify()
+		defer r.usage.work.ended.notify()
 		defer auditor.isRunning.Store(false)
 		if !r.commitInTerm(term, work) || len(work.StartedAudits) == 0 {
 			return
 		}
-		r.commitInTerm(term, r.runAudits(ctx, work.StartedAudits)) // After a failure the audits are still due.
+		var reach namespace.Reach
+		r.Inspect(func(state *partition.Partition) { reach = state.GetTables().GetReach(work.StartedAudits) })
+		result := &pb.UsageSettlement{FinishedAudits: work.StartedAudits}
+		if err := r.collectReleases(ctx, work.StartedAudits, reach); err != nil {
+			r.server.node.Logger.Warn("cannot confirm the usage of quotas", "partition", r.group.ID(), "error", err)
+			result = &pb.UsageSettlement{FailedAudits: work.StartedAudits}
+		}
+		r.commitInTerm(term, result) // After a failure the audits are still due.
 		auditor.lastReview = r.server.clock.Now()
 	})
 }
 
-// runAudits repeats audits that have failed together one by one, since a lost partition need not be in all their trees.
-func (r *replica) runAudits(ctx context.Context, directories []uint64) *pb.UsageSettlement {
-	err := r.collectReleases(ctx, directories)
-	if err == nil {
-		return &pb.UsageSettlement{FinishedAudits: directories}
+// runAudit is the audit of version 4.
+func (r *replica) runAudit(ctx context.Context, directory uint64) (*namespace.Finding, error) {
+	var reach namespace.Reach
+	r.Inspect(func(state *partition.Partition) { reach = state.GetTables().StartAudit(directory) })
+	err, finding, found := r.collectReleases(ctx, []uint64{directory}, reach), new(namespace.Finding), false
+	if r.Inspect(func(state *partition.Partition) { finding.Bound, found = state.GetTables().EndAudit(directory) }); !found {
+		return nil, multiraft.ErrNotLeader
 	}
-	r.server.node.Logger.Warn("cannot confirm the usage of quotas", "partition", r.group.ID(), "error", err)
-	if len(directories) == 1 {
-		return &pb.UsageSettlement{FailedAudits: directories}
-	}
-	var group errgroup.Group
-	group.SetLimit(usageCallConcurrency)
-	errs, result := make([]error, len(directories)), new(pb.UsageSettlement)
-	for index := range directories {
-		group.Go(func() error {
-			errs[index] = r.collectReleases(ctx, directories[index:][:1])
-			return nil
-		})
-	}
-	_ = group.Wait() // Each audit has its result.
-	for index, directory := range directories {
-		if errs[index] == nil {
-			result.FinishedAudits = append(result.FinishedAudits, directory)
-		} else {
-			result.FailedAudits = append(result.FailedAudits, directory)
-		}
-	}
-	return result
+	return finding, err
 }
 
 // findQuotaFlags waits a little for an audit that decides them, since the sender asks again only in its next round.
@@ -133,10 +119,11 @@ func (r *replica) findQuotaFlags(ctx context.Context, sender uint64, directories
 		}
 		return isDecided
 	})
-	if r.server.node.GetClusterVersion() < schema.Version4 || !r.getStatus().hasQuotas {
+	pauses := r.listMovePauses(directories)
+	if r.server.node.GetClusterVersion() < schema.Version4 || !r.getStatus().hasQuotas && pauses == nil {
 		return flags, nil
 	}
-	reply = &pb.UsageReply{ByteLimits: make([]uint64, len(directories))}
+	reply = &pb.UsageReply{ByteLimits: make([]uint64, len(directories)), MovePauses: pauses}
 	r.Inspect(func(state *partition.Partition) {
 		for index, directory := range directories {
 			if byteLimit, found := state.GetTables().FindByteLimit(directory, sender); found {
@@ -148,9 +135,7 @@ func (r *replica) findQuotaFlags(ctx context.Context, sender uint64, directories
 }
 
 // collectReleases returns once every decrease of usage that has happened below directories has arrived.
-func (r *replica) collectReleases(ctx context.Context, directories []uint64) error {
-	var reach namespace.Reach
-	r.Inspect(func(state *partition.Partition) { reach = state.GetTables().GetReach(directories) })
+func (r *replica) collectReleases(ctx context.Context, directories []uint64, reach namespace.Reach) error {
 	refreshRoute := func() {
 		ctx, cancel := context.WithTimeout(ctx, auditRouteTimeout)
 		defer cancel()
@@ -257,12 +242,12 @@ func (f *fileSystem) repeatUsageCall(ctx context.Context, partitionID uint64, re
 }
 
 // waitForRelinks returns once the tables have every removal and move that was acknowledged before the call.
-func (r *replica) waitForRelinks(ctx context.Context) (barrierIndex uint64, err error) {
+func (r *replica) waitForRelinks(ctx context.Context) error {
 	if err := r.WaitReadBarrier(ctx); err != nil {
-		return 0, err
+		return err
 	}
-	barrierIndex = r.getStatus().appliedIndex
-	return barrierIndex, waitUntil(ctx, &r.applied, func() bool {
+	barrierIndex := r.getStatus().appliedIndex
+	return waitUntil(ctx, &r.applied, func() bool {
 		defer r.UnlockState()
 		return !r.LockState().HasPendingRelink(barrierIndex)
 	})
@@ -270,14 +255,14 @@ func (r *replica) waitForRelinks(ctx context.Context) (barrierIndex uint64, err 
 
 // flushReleases returns once the partition has passed on every decrease that it had at the call. Without one, it commits nothing.
 func (r *replica) flushReleases(ctx context.Context, flush *pb.UsageRequest) (reply *pb.UsageReply, err error) {
-	if _, err := r.waitForRelinks(ctx); err != nil {
+	if err := r.waitForRelinks(ctx); err != nil {
 		return nil, err
 	}
 	var hasRelease bool
 	r.Inspect(func(state *partition.Partition) {
 		reply, hasRelease = state.GetTables().DescribeFlush(), state.GetTables().HasUnreportedRelease()
 	})
-	if !hasRelease {
+	if !hasRelease && r.usage.urgent.isEmpty() {
 		return reply, nil
 	}
 	// A retry would start with the same commits, so the timeout of the request does not apply to them.

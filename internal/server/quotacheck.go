@@ -1,10 +1,10 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -17,94 +17,40 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 )
 
-// A check brings the stored quota flags of one directory up to date, for the mutations that they would refuse.
+// A check finds out whether the stored quota flags of one directory still hold, for the mutations that they would refuse.
 
 const (
 	flagBytesReached = uint32(pb.QuotaFlag_QUOTA_FLAG_BYTES_REACHED)
 	flagHasByteLimit = uint32(pb.QuotaFlag_QUOTA_FLAG_HAS_BYTE_LIMIT)
 
-	// maxRunningChecks bounds the checks of one partition. Further ones stay demanded.
-	maxRunningChecks = 256
 	// checkTimeout ends a check that waits for the audit of a tree with a lost partition, so that others can run.
 	checkTimeout = 2 * flushTimeout
 	// maxCheckedAncestors ends a check in a cycle of parent pointers, which a recovery can leave.
 	maxCheckedAncestors = (inode.MaxPathLength + 1) / 2
 )
 
-// quotaChecker is the leader's state of the checks.
-type quotaChecker struct {
-	mutex sync.Mutex
-	// running has the directories that are being checked.
-	running map[uint64]struct{}
-	// nextAnnouncement belongs to the goroutine of the maintenance.
-	nextAnnouncement time.Duration
-}
-
-func (c *quotaChecker) beginCheck(directory uint64) (isStarted bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if _, isRunning := c.running[directory]; isRunning || len(c.running) == maxRunningChecks {
-		return false
-	}
-	if c.running == nil {
-		c.running = map[uint64]struct{}{}
-	}
-	c.running[directory] = struct{}{}
-	return true
-}
-
-func (c *quotaChecker) endCheck(directory uint64) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	delete(c.running, directory)
-}
-
-// checkQuotas starts the checks that mutations have demanded. It does not block.
-func (r *replica) checkQuotas() {
-	var directories []uint64
-	term := r.GetServingTerm()
-	r.Inspect(func(state *partition.Partition) { directories = state.GetTables().ListCheckDemands() })
-	for _, directory := range directories {
-		if term == 0 || !r.usage.checker.beginCheck(directory) {
-			continue
-		}
-		r.server.tasks.spawn(func(ctx context.Context) {
-			defer r.usage.auditor.workEnded.notify()
-			defer r.usage.checker.endCheck(directory)
-			r.runQuotaCheck(ctx, term, directory)
-		})
-	}
-}
-
-// runQuotaCheck stores nothing after a failure, since the stored flags may lack a removal. The mutations keep waiting.
-func (r *replica) runQuotaCheck(ctx context.Context, term, directory uint64) {
-	// The empty entry raises the applied index above the arrival index of each mutation that waits.
-	if !r.commitInTerm(term, new(pb.UsageSettlement)) {
-		return
-	}
+// runCheck commits only flags that have changed. It stores nothing after a failure, so the mutations keep waiting.
+func (r *replica) runCheck(ctx context.Context, term, directory uint64) (*namespace.Finding, error) {
 	relinkContext, cancel := context.WithTimeout(ctx, usageCallTimeout)
 	defer cancel()
-	checkedIndex, err := r.waitForRelinks(relinkContext)
-	if checkedIndex == 0 {
-		return
+	if err := r.waitForRelinks(relinkContext); err != nil {
+		return nil, err
 	}
 	var owned namespace.Range
-	var result *pb.QuotaFlags
 	var first uint64
 	r.Inspect(func(state *partition.Partition) {
 		owned = state.GetRange()
 		first = state.GetTables().FindCheckStart(owned, directory)
 	})
-	if err == nil {
-		result, err = r.fileSystem.askAncestors(ctx, owned, directory, first)
-	}
+	result, err := r.fileSystem.askAncestors(ctx, owned, directory, first)
 	if err != nil {
-		r.server.node.Logger.Warn("cannot check the quotas above a directory", "partition", r.group.ID(), "directory", directory, "error", err)
-		r.Inspect(func(state *partition.Partition) { state.GetTables().DropCheckDemand(directory) })
-		return
+		return nil, err
 	}
-	result.CheckedIndex = checkedIndex
-	r.commitInTerm(term, &pb.UsageSettlement{QuotaFlags: []*pb.QuotaFlags{result}})
+	var isStored bool
+	if r.Inspect(func(state *partition.Partition) { isStored = state.GetTables().HasQuotaState(result) }); !isStored {
+		r.commitInTerm(term, &pb.UsageSettlement{QuotaFlags: []*pb.QuotaFlags{result}})
+	}
+	return &namespace.Finding{State: result}, nil
 }
 
 // askAncestors returns the state of directory by the answers of the partitions from that of first upward.
@@ -137,12 +83,12 @@ func (f *fileSystem) requestCheck(ctx context.Context, sender, directory uint64)
 	if partitionID == 0 {
 		return nil, errRouteIsStale
 	}
-	for arrivalIndex := uint64(0); ; {
-		response, err := f.repeatUsageCall(ctx, partitionID, &pb.UsageRequest{Sender: sender, Queries: []uint64{directory}, IsCheck: true, ArrivalIndex: arrivalIndex})
+	for arrivalSerial := uint64(0); ; {
+		response, err := f.repeatUsageCall(ctx, partitionID, &pb.UsageRequest{Sender: sender, Queries: []uint64{directory}, IsCheck: true, ArrivalSerial: arrivalSerial})
 		if err == nil && len(response.QuotaFlags) != 1 {
 			err = fmt.Errorf("partition %d has answered a check with %d flags", partitionID, len(response.QuotaFlags))
 		}
-		if arrivalIndex = response.GetUsageReply().GetPendingArrivalIndex(); err != nil || arrivalIndex == 0 {
+		if arrivalSerial = response.GetUsageReply().GetPendingArrivalSerial(); err != nil || arrivalSerial == 0 {
 			return response, err
 		}
 	}
@@ -154,32 +100,31 @@ func (e *exchange) serveQuotaCheck(ctx context.Context) error {
 	if len(request.Queries) != 1 {
 		return fmt.Errorf("a check has %d queries instead of 1", len(request.Queries))
 	}
-	arrivalIndex, err := r.waitForRelinks(ctx)
-	if err != nil {
+	if err := r.waitForRelinks(ctx); err != nil {
 		return err
 	}
-	if request.ArrivalIndex != 0 {
-		arrivalIndex = request.ArrivalIndex
+	term := r.GetServingTerm()
+	if term == 0 {
+		return multiraft.ErrNotLeader
 	}
+	arrivalSerial := cmp.Or(request.ArrivalSerial, r.usage.work.takeSerial(term))
 	ctx, cancel := context.WithTimeout(ctx, auditReplyTimeout)
 	defer cancel()
 	var result namespace.CheckResult
-	err = waitUntil(ctx, &r.usage.auditor.workEnded, func() (isDecided bool) {
-		var awaitsAudit bool
+	err := waitUntil(ctx, &r.usage.work.ended, func() (isDecided bool) {
+		var audits []uint64
 		r.Inspect(func(state *partition.Partition) {
-			result, awaitsAudit = state.GetTables().AnswerCheck(state.GetRange(), request.Queries[0], request.Sender, arrivalIndex)
+			result, audits = state.GetTables().AnswerCheck(state.GetRange(), request.Queries[0], request.Sender, r.usage.work.getFindings(arrivalSerial))
 		})
-		if awaitsAudit {
-			r.auditQuotas(r.server.clock.Now())
-		}
-		return !awaitsAudit
+		r.startQuotaWork(term, arrivalSerial, namespace.Decision{Audits: audits})
+		return len(audits) == 0
 	})
-	if r.GetServingTerm() == 0 {
+	if r.GetServingTerm() != term {
 		return multiraft.ErrNotLeader
 	}
 	e.response.QuotaFlags, e.response.UsageReply = []uint32{result.Flags}, &pb.UsageReply{ByteLimits: []uint64{result.ByteLimit}, NextDirectory: result.Next}
 	if err != nil {
-		e.response.UsageReply.PendingArrivalIndex = arrivalIndex
+		e.response.UsageReply.PendingArrivalSerial = arrivalSerial
 	}
 	return nil
 }
@@ -187,12 +132,12 @@ func (e *exchange) serveQuotaCheck(ctx context.Context) error {
 // announceByteLimits tells other partitions which of their files are in a directory with a limit of bytes. One whose files are
 // idle would not learn of a new limit from the reply to a report. It does not block.
 func (r *replica) announceByteLimits(now time.Duration) {
-	if now < r.usage.checker.nextAnnouncement || r.server.node.GetClusterVersion() < schema.Version4 {
+	if now < r.usage.nextAnnouncement || r.server.node.GetClusterVersion() < schema.Version4 {
 		return
 	}
-	r.usage.checker.nextAnnouncement = now + usageInterval
-	var directoriesByStart map[uint64][]uint64
-	if r.Inspect(func(state *partition.Partition) { directoriesByStart = state.GetTables().ListLimitedDirectories() }); len(directoriesByStart) == 0 {
+	r.usage.nextAnnouncement = now + usageInterval
+	var limitsByStart map[uint64][]*pb.QuotaFlags
+	if r.Inspect(func(state *partition.Partition) { limitsByStart = state.GetTables().ListByteLimits() }); len(limitsByStart) == 0 {
 		return
 	}
 	r.server.tasks.spawn(func(ctx context.Context) {
@@ -200,9 +145,9 @@ func (r *replica) announceByteLimits(now time.Duration) {
 		defer cancel()
 		var group errgroup.Group
 		group.SetLimit(flushConcurrency)
-		for start, directories := range directoriesByStart {
+		for start, limits := range limitsByStart {
 			group.Go(func() error {
-				_, err := r.fileSystem.Call(ctx, r.fileSystem.FindOwner(start), &pb.TransactionRequest{Usage: &pb.UsageRequest{LimitedDirectories: directories}})
+				_, err := r.fileSystem.Call(ctx, r.fileSystem.FindOwner(start), &pb.TransactionRequest{Usage: &pb.UsageRequest{ByteLimits: limits}})
 				return err
 			})
 		}
@@ -211,13 +156,13 @@ func (r *replica) announceByteLimits(now time.Duration) {
 }
 
 // adoptByteLimits commits nothing if the partition knows them all.
-func (r *replica) adoptByteLimits(directories []uint64) error {
+func (r *replica) adoptByteLimits(limits []*pb.QuotaFlags) error {
 	settlement, term := new(pb.UsageSettlement), r.GetServingTerm()
 	if term == 0 {
 		return multiraft.ErrNotLeader
 	}
 	if r.Inspect(func(state *partition.Partition) {
-		settlement.QuotaFlags = state.GetTables().BuildByteLimits(directories)
+		settlement.QuotaFlags = state.GetTables().BuildByteLimits(limits)
 	}); len(settlement.QuotaFlags) > 0 {
 		r.commitInTerm(term, settlement)
 	}

@@ -46,8 +46,11 @@ type usageReporter struct {
 	// roundEnded signals each release of isRunning.
 	roundEnded broadcast
 	auditor    quotaAuditor
-	checker    quotaChecker
+	work       quotaWork
+	pauses     movePauses
 	notices    quotaNotices
+	// nextAnnouncement belongs to the goroutine of the maintenance.
+	nextAnnouncement time.Duration
 	// silentRecipients has the ids of the partitions that have not answered a round. Rounds skip them until a probe succeeds.
 	silentRecipients sync.Map
 
@@ -142,8 +145,10 @@ type usageRound struct {
 	urgentSources map[uint64]bool
 	// flush is nil in a regular round.
 	flush *pb.UsageRequest
-	owned namespace.Range
-	calls map[usageCallKey]*usageCall
+	// hasRelease makes the reports of a flush urgent, so that the increase of a move arrives with its decrease.
+	hasRelease bool
+	owned      namespace.Range
+	calls      map[usageCallKey]*usageCall
 }
 
 // usageCallKey separates the urgent reports from the others, so that urgency only ascends the tree and ends at its root.
@@ -156,15 +161,16 @@ type usageCallKey struct {
 type usageCall struct {
 	request          *pb.UsageRequest
 	reports, queries []namespace.DueReport
-	// flags, and byteLimits unless it is empty, are parallel to reports and then queries.
+	// flags, and each of byteLimits and movePauses unless it is empty, are parallel to reports and then queries.
 	flags      []uint32
 	byteLimits []uint64
+	movePauses []int64
 	isAnswered bool
 }
 
 func (r *usageRound) listWork() (work namespace.UsageWork, hasScan bool) {
 	r.Inspect(func(state *partition.Partition) {
-		r.owned = state.GetRange()
+		r.owned, r.hasRelease = state.GetRange(), r.flush != nil && state.GetTables().HasUnreportedRelease()
 		work, hasScan = state.GetTables().ListUsageWork(r.owned, r.usage.next, usagePageLength, r.flush != nil), state.GetTables().HasUsageScan()
 		for directory := range r.usage.urgent.takeDirectories() {
 			putInMap(&r.urgentSources, state.GetTables().FindHighestOwnedAncestor(r.owned, directory), true)
@@ -230,7 +236,7 @@ func (r *usageRound) buildCalls(work namespace.UsageWork, scanPage *pb.UsageSett
 		return r.calls[key]
 	}
 	for _, due := range work.Reports {
-		isUrgent := !due.IsQuery && (due.HasMoved || r.urgentSources[due.Change.Directory])
+		isUrgent := !due.IsQuery && (due.HasMoved || r.hasRelease || r.urgentSources[due.Change.Directory])
 		if call := getCall(due.Report.Directory, isUrgent); due.IsQuery {
 			call.queries, call.request.Queries = append(call.queries, due), append(call.request.Queries, due.Report.Directory)
 		} else {
@@ -290,6 +296,7 @@ func (r *usageRound) sendCalls(ctx context.Context) {
 			defer cancel()
 			response, err := r.fileSystem.Call(ctx, partitionID, &pb.TransactionRequest{Usage: call.request})
 			call.flags, call.byteLimits = response.GetQuotaFlags(), response.GetUsageReply().GetByteLimits()
+			call.movePauses = response.GetUsageReply().GetMovePauses()
 			call.isAnswered = err == nil && response.Status == pb.Status_STATUS_OK && len(call.flags) == len(call.reports)+len(call.queries)
 			if response.GetStatus() == pb.Status_STATUS_REDIRECT {
 				isRouteStale.Store(true)
@@ -315,6 +322,9 @@ func (r *usageRound) recordReply(call *usageCall) {
 		}
 		if !due.IsQuery && (!due.HasMoved || r.hasMovePassed(due.Change)) {
 			settlement.ReportedChanges = append(settlement.ReportedChanges, due.Change)
+		}
+		if index < len(call.movePauses) && call.movePauses[index] > 0 && due.Change.FormerParent == 0 {
+			r.usage.pauses.begin(due.Change.Directory, r.server.clock.Now(), time.Duration(call.movePauses[index]))
 		}
 		state := buildQuotaState(r.owned, due.Change.Directory, call.flags, call.byteLimits, index)
 		if due.Change.FormerParent == 0 && (state.Flags != due.Flags || state.ByteLimit != due.ByteLimit) {
@@ -362,8 +372,8 @@ func (e *exchange) serveUsage(ctx context.Context) error {
 	if len(request.TracedDirectories) > 0 {
 		return e.serveTrace(ctx)
 	}
-	if len(request.LimitedDirectories) > 0 {
-		return r.adoptByteLimits(request.LimitedDirectories)
+	if len(request.ByteLimits) > 0 {
+		return r.adoptByteLimits(request.ByteLimits)
 	}
 	var disposition partition.Disposition
 	r.Inspect(func(state *partition.Partition) { disposition = state.CheckUsageRequest(request) })

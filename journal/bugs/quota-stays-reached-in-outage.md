@@ -42,11 +42,13 @@ for as long as they last. In virtual time, with 100 files, the slowest create to
 | The same | 100% | 0.7 s |
 | The same | 90% and 80% | The timeout of 30 s |
 
-`TestKnownBugMovesStarveACallAtTheQuota` shows that stall. Moves on their way also lower the total, so at 100% creates are still admitted meanwhile.
+Moves on their way also lower the total, so at 100% creates are still admitted meanwhile.
 
-Two calls that are below the limit now wait too. One needs room that the lost partition has made (`TestKnownBugCallBelowTheQuotaWaitsForALostPartition`). The other meets the limit of zero
-that stands for a new quota until the first reply about it, which a failed check no longer drops (`TestKnownBugNewQuotaBlocksGrowthWhileItsPartitionIsLost`). In virtual time, that took a loss
+Two calls that are below the limit now wait too. One needs room that the lost partition has made. The other meets the limit of zero
+that stands for a new quota until the first reply about it, which a failed check no longer drops. In virtual time, that took a loss
 of the quota's partition 60 to 150 ms after `SetQuota`. Dropping that limit again was not tried: a check also fails on slow disks, and would then admit a call beyond the quota.
+
+[quota-calls-stall.md](quota-calls-stall.md) has what became of these three.
 
 ## Test
 

@@ -43,6 +43,8 @@ type Operation struct {
 	Version pb.CommandVersion
 	// Random is the source of new content versions.
 	Random uint64
+	// RefusedGrowth is pb.PartitionCommand.RefusedGrowth.
+	RefusedGrowth *pb.RefusedGrowth
 }
 
 // Result is the outcome of a mutation.

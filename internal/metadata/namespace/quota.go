@@ -11,7 +11,7 @@ import (
 
 // A partition enforces the quotas of its own directories from their usage, once an audit has confirmed it. The reply to a report tells it the state of the
 // quotas above, which it stores for the reported directory. It asks again for as long as one is reached. From version 4 on, that
-// state refuses only the mutations that arrived before the leader's last check of it (quotacheck.go).
+// state and the totals refuse only a mutation whose refusal the leader has confirmed (quotacheck.go).
 //
 //	tableQuotas:        directory -> Usage: the limits
 //	tableReachedQuotas: directory -> quotaState
@@ -47,16 +47,15 @@ func (t *Tables) SetQuota(view View, operation Operation) syscall.Errno {
 // Growth is what a mutation would add to a directory.
 type Growth struct {
 	Usage
-	// arrivalIndex is pb.Mutation.ArrivalIndex.
-	arrivalIndex uint64
+	// ArrivalIndex is pb.Mutation.ArrivalIndex.
+	ArrivalIndex uint64
+	// refused is Operation.RefusedGrowth.
+	refused *pb.RefusedGrowth
 }
 
-// GetArrivalIndex returns the pb.Mutation.ArrivalIndex of the mutation.
-func (g Growth) GetArrivalIndex() uint64 { return g.arrivalIndex }
-
-// isRefusedBy reports whether the flags of reached limits apply to the growth.
-func (g Growth) isRefusedBy(flags uint32) bool {
-	return flags&flagBytesReached != 0 || flags&flagInodesReached != 0 && g.InodeCount > 0
+// isRefusedBy reports whether the flags of reached limits apply to a growth by u.
+func (u Usage) isRefusedBy(flags uint32) bool {
+	return flags&flagBytesReached != 0 || flags&flagInodesReached != 0 && u.InodeCount > 0
 }
 
 // MinGrowth exceeds only a limit that is reached.
@@ -74,8 +73,8 @@ func findReachedFlags(quota, usage, growth Usage) (flags uint32) {
 	return flags
 }
 
-// listAncestors iterates over directory and its ancestors, up to the first one that the partition lacks.
-func (t *Tables) listAncestors(directory uint64) iter.Seq[uint64] {
+// ListAncestors iterates over directory and its ancestors, up to the first one that the partition lacks.
+func (t *Tables) ListAncestors(directory uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		for remaining := maxLocalAncestors; remaining > 0 && yield(directory); remaining-- {
 			attributes, found := t.GetInode(directory)
@@ -87,17 +86,15 @@ func (t *Tables) listAncestors(directory uint64) iter.Seq[uint64] {
 	}
 }
 
-// findOwnFlags returns the flags of the limits of one directory that growth is certain to exceed. See confirmReachedFlags.
-func (t *Tables) findOwnFlags(directory uint64, growth Growth) (flags uint32, awaitsAudit bool) {
+// findOwnFlags returns the flags of the limits of one directory that growth exceeds by its total. Only an exact total is certain.
+func (t *Tables) findOwnFlags(directory uint64, growth Usage) (flags uint32, isCertain bool) {
 	quota := t.getQuota(directory)
 	if quota == (Usage{}) {
-		return 0, false
+		return 0, true
 	}
 	usage, reach := t.getUsageAndReach(directory)
-	if flags = findReachedFlags(quota, usage, growth.Usage); flags == 0 || reach.Height == 0 {
-		return flags, false
-	}
-	return t.confirmReachedFlags(directory, quota, growth, flags)
+	flags = findReachedFlags(quota, usage, growth)
+	return flags, flags == 0 || reach.Height == 0
 }
 
 // FindQuotaFlags returns the pb.QuotaFlag bits of the limits that are reached at a directory and its ancestors, by the last audits
@@ -107,14 +104,14 @@ func (t *Tables) FindQuotaFlags(directory uint64) (flags uint32, awaitsAudit boo
 	if !t.HasQuotas() {
 		return 0, false
 	}
-	for ancestor := range t.listAncestors(directory) {
-		flags |= t.getQuotaState(ancestor).flags &^ flagHasByteLimit
+	for ancestor := range t.ListAncestors(directory) {
+		ownFlags, _ := t.findOwnFlags(ancestor, MinGrowth.Usage)
 		if t.version < pb.CommandVersion_COMMAND_VERSION_4 {
-			ownFlags, isUncertain := t.findOwnFlags(ancestor, MinGrowth)
-			flags, awaitsAudit = flags|ownFlags, awaitsAudit || isUncertain
-		} else if quota := t.getQuota(ancestor); quota != (Usage{}) {
-			flags |= findReachedFlags(quota, t.GetUsage(ancestor), MinGrowth.Usage)
+			var isUncertain bool
+			ownFlags, isUncertain = t.confirmByStoredAudit(ancestor, MinGrowth)
+			awaitsAudit = awaitsAudit || isUncertain
 		}
+		flags |= ownFlags | t.getQuotaState(ancestor).flags&^flagHasByteLimit
 	}
 	return flags, awaitsAudit
 }
@@ -141,13 +138,20 @@ func (t *Tables) CheckQuotas(directory uint64, growth Growth) (errno syscall.Err
 	if !t.HasQuotas() {
 		return 0, false
 	}
-	for ancestor := range t.listAncestors(directory) {
-		flags, isUncertain := t.findOwnFlags(ancestor, growth)
-		isRefused, awaitsCheck := t.checkQuotaState(ancestor, growth)
-		if isRefused || growth.isRefusedBy(flags) {
+	if t.version >= pb.CommandVersion_COMMAND_VERSION_4 {
+		decision := t.DecideGrowth(directory, growth.Usage, Findings{})
+		// The plan may have changed since the leader has confirmed the refusal.
+		if decision.IsRefused || decision.IsPending() && growth.refused != nil && directory == growth.refused.Directory && growth.Bytes >= growth.refused.Bytes {
 			return syscall.EDQUOT, false
 		}
-		awaitsAudit = awaitsAudit || isUncertain || awaitsCheck
+		return 0, decision.IsPending()
+	}
+	for ancestor := range t.ListAncestors(directory) {
+		flags, isUncertain := t.confirmByStoredAudit(ancestor, growth)
+		if growth.isRefusedBy(flags | t.getQuotaState(ancestor).flags) {
+			return syscall.EDQUOT, false
+		}
+		awaitsAudit = awaitsAudit || isUncertain
 	}
 	return 0, awaitsAudit
 }
@@ -155,7 +159,7 @@ func (t *Tables) CheckQuotas(directory uint64, growth Growth) (errno syscall.Err
 // getCreationGrowth counts an empty inode as one byte. So a reached limit of bytes refuses a new directory, which would not
 // know that limit at first.
 func (p *Planner) getCreationGrowth(size uint64) Growth {
-	return Growth{Usage{max(size, 1), 1}, p.operation.ArrivalIndex}
+	return Growth{Usage{max(size, 1), 1}, p.operation.ArrivalIndex, p.operation.RefusedGrowth}
 }
 
 // checkResizes returns EDQUOT if a step would make a file grow beyond a quota.
@@ -166,7 +170,7 @@ func (p *Planner) checkResizes(view LocalView) syscall.Errno {
 			continue
 		}
 		if growth := t.getGrowth(step); growth > 0 {
-			return view.CheckQuotas(t.getCharge(step.Inode), Growth{Usage{Bytes: uint64(growth)}, p.operation.ArrivalIndex})
+			return view.CheckQuotas(t.getCharge(step.Inode), Growth{Usage{Bytes: uint64(growth)}, p.operation.ArrivalIndex, p.operation.RefusedGrowth})
 		}
 	}
 	return 0

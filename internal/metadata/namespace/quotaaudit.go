@@ -3,7 +3,6 @@ package namespace
 import (
 	"encoding/binary"
 	"slices"
-	"sync"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -12,8 +11,9 @@ import (
 // The sources of a total report at different times, so it can include an increase and lack an earlier decrease. An audit
 // finds a lower bound of the true usage at its start: the total of that instant, less every decrease that arrives until the
 // partitions below have passed on theirs. Only that bound refuses a mutation, from version 4 on only one that arrived before the start.
+// Version 3 commits the start and the end of each audit. Version 4 keeps both in the leader's memory.
 //
-//	tableQuotaAudits: directory -> quotaAudit, as uvarints
+//	tableQuotaAudits: directory -> quotaAudit of version 3, as uvarints
 //
 // journal/bugs/moved-file-counts-twice.md has the reasons.
 
@@ -30,7 +30,7 @@ type quotaAudit struct {
 const (
 	// auditHasRelease means that a decrease has arrived since the start of the latest audit.
 	auditHasRelease = 1 << iota
-	// auditIsInconclusive means that the last audit has met a decrease or has failed. Below version 4, a mutation then does not wait for another.
+	// auditIsInconclusive means that the last audit has met a decrease or has failed. A mutation then does not wait for another.
 	auditIsInconclusive
 )
 
@@ -54,8 +54,27 @@ func (t *Tables) putAudit(directory uint64, audit quotaAudit) {
 	t.putRow(tableQuotaAudits, key[:], value)
 }
 
+// StartAudit records the total of directory, from which each decrease is subtracted until EndAudit. It changes no replicated state.
+func (t *Tables) StartAudit(directory uint64) Reach {
+	floor, reach := t.getUsageAndReach(directory)
+	t.auditFloors.Store(directory, &floor)
+	return reach
+}
+
+// EndAudit returns the lower bound. It finds none if a snapshot has replaced the tables since StartAudit.
+func (t *Tables) EndAudit(directory uint64) (bound Usage, found bool) {
+	floor, found := t.auditFloors.LoadAndDelete(directory)
+	if !found {
+		return Usage{}, false
+	}
+	return *floor.(*Usage), true
+}
+
 // releaseFromAudit follows a decrease of the usage of a directory.
 func (t *Tables) releaseFromAudit(directory uint64, released Usage) {
+	if floor, found := t.auditFloors.Load(directory); found {
+		*floor.(*Usage) = floor.(*Usage).subtractSaturating(released)
+	}
 	if audit, found := t.getAudit(directory); found {
 		audit.floor, audit.confirmed = audit.floor.subtractSaturating(released), audit.confirmed.limitTo(t.GetUsage(directory))
 		audit.flags |= auditHasRelease
@@ -63,18 +82,20 @@ func (t *Tables) releaseFromAudit(directory uint64, released Usage) {
 	}
 }
 
-// confirmReachedFlags returns those of the flags of a total that are certain, and demands an audit if that can decide the others.
-func (t *Tables) confirmReachedFlags(directory uint64, quota Usage, growth Growth, flags uint32) (confirmedFlags uint32, awaitsAudit bool) {
+// confirmByStoredAudit returns the flags of the limits of one directory that growth is certain to exceed at version 3, and demands
+// an audit if that can decide others.
+func (t *Tables) confirmByStoredAudit(directory uint64, growth Growth) (confirmedFlags uint32, awaitsAudit bool) {
+	flags, isCertain := t.findOwnFlags(directory, growth.Usage)
+	if isCertain {
+		return flags, false
+	}
 	audit, _ := t.getAudit(directory)
 	// An audit from before the request may lack a removal that its caller has seen.
-	if isOutdated := audit.confirmedIndex <= growth.arrivalIndex; isOutdated && t.version < pb.CommandVersion_COMMAND_VERSION_4 {
+	if audit.confirmedIndex <= growth.ArrivalIndex {
 		growth.Usage = growth.limitTo(MinGrowth.Usage)
-	} else if isOutdated {
-		t.auditDemands.Store(directory, nil)
-		return 0, true
 	}
-	confirmedFlags = findReachedFlags(quota, audit.confirmed, growth.Usage)
-	if awaitsAudit = confirmedFlags != flags && (audit.flags&auditIsInconclusive == 0 || t.version >= pb.CommandVersion_COMMAND_VERSION_4); awaitsAudit {
+	confirmedFlags = findReachedFlags(t.getQuota(directory), audit.confirmed, growth.Usage)
+	if awaitsAudit = confirmedFlags != flags && audit.flags&auditIsInconclusive == 0; awaitsAudit {
 		t.auditDemands.Store(directory, nil)
 	}
 	return confirmedFlags, awaitsAudit
@@ -108,17 +129,19 @@ func (t *Tables) settleAudits(settlement *pb.UsageSettlement, entryIndex uint64)
 	}
 }
 
-// ListAuditWork returns the audits that checks have demanded, or nil. With includesEarlier, the settlement also repeats those whose
+// ListAuditWork returns the audits that mutations of version 3 have demanded, or nil. With includesEarlier, the settlement also repeats those whose
 // result may be outdated, and drops those of the quotas that are no longer reached.
 func (t *Tables) ListAuditWork(includesEarlier bool) *pb.UsageSettlement {
-	var dropped []uint64
-	started := listDemands(&t.auditDemands)
+	var started, dropped []uint64
+	for directory := range t.auditDemands.Range {
+		started = append(started, directory.(uint64))
+	}
 	if includesEarlier {
 		for key, value := range t.listRows(tableQuotaAudits) {
 			directory := decodeNumber(key)
 			switch _, isDemanded := t.auditDemands.Load(directory); {
 			case isDemanded:
-			case findReachedFlags(t.getQuota(directory), t.GetUsage(directory), MinGrowth.Usage) == 0:
+			case t.version >= pb.CommandVersion_COMMAND_VERSION_4, findReachedFlags(t.getQuota(directory), t.GetUsage(directory), MinGrowth.Usage) == 0:
 				dropped = append(dropped, directory)
 			case decodeAudit(value).flags != 0:
 				started = append(started, directory)
@@ -129,13 +152,6 @@ func (t *Tables) ListAuditWork(includesEarlier bool) *pb.UsageSettlement {
 		return nil
 	}
 	return &pb.UsageSettlement{StartedAudits: started, DroppedAudits: dropped}
-}
-
-func listDemands(demands *sync.Map) (directories []uint64) {
-	for directory := range demands.Range {
-		directories = append(directories, directory.(uint64))
-	}
-	return directories
 }
 
 // DescribeFlush returns the reply to a flush that starts now.

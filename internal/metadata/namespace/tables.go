@@ -71,10 +71,10 @@ type Tables struct {
 	limit     uint64
 	sequences
 	directChangeCount uint64
-	// auditDemands has the directories whose quotas a check could not decide. It is local to the replica.
+	// auditDemands has the directories whose quotas a mutation of version 3 could not decide. It is local to the replica.
 	auditDemands sync.Map
-	// checkDemands does the same for the directories whose stored quota flags were older than a mutation.
-	checkDemands sync.Map
+	// auditFloors maps the directories of the running audits of version 4 to a *Usage. It is local to the replica too.
+	auditFloors sync.Map
 	// version is the highest that the log has reached. It is not stored with the tables.
 	version pb.CommandVersion
 	// trashRetentionSeconds is not stored.

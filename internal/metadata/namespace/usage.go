@@ -246,7 +246,7 @@ func (t *Tables) applyReport(owned Range, report usageReport) {
 
 // FindHighestOwnedAncestor returns the directory whose report passes on a change of directory to another partition.
 func (t *Tables) FindHighestOwnedAncestor(owned Range, directory uint64) uint64 {
-	for ancestor := range t.listAncestors(directory) {
+	for ancestor := range t.ListAncestors(directory) {
 		if owned.Contains(ancestor) {
 			directory = ancestor
 		}
@@ -287,7 +287,7 @@ func (t *Tables) ApplyUsageSettlement(owned Range, settlement *pb.UsageSettlemen
 		}
 	}
 	for _, flags := range settlement.QuotaFlags {
-		t.setQuotaState(flags.Directory, quotaState{flags.Flags, flags.ByteLimit, flags.CheckedIndex})
+		t.setQuotaState(flags.Directory, quotaState{flags.Flags, flags.ByteLimit})
 	}
 	t.advanceUsageScan(settlement)
 	for _, change := range settlement.LocalChanges {

@@ -48,6 +48,30 @@ func TestAuditSubtractsADecreaseThatAnIncreaseHides(t *testing.T) {
 	}
 }
 
+func TestRefusalNeedsAnAuditOfTheSameGrowth(t *testing.T) {
+	tables, owned := newTablesWithExtents(t), Range{inode.Root, 100}
+	tables.SetVersion(pb.CommandVersion_COMMAND_VERSION_4)
+	tables.CreateRoot(0, 0, 1)
+	key := encodeNumber(inode.Root)
+	tables.putUsage(tableQuotas, key[:], Usage{Bytes: 1000})
+	request := &pb.UsageRequest{Sender: 100, Reports: []*pb.UsageReport{{Directory: inode.Root, Source: 101, Bytes: 1000, ReleasedBytes: 100}}}
+	tables.ApplyUsageRequest(owned, request)
+	tables.StartAudit(inode.Root)
+	tables.ApplyUsageRequest(owned, request)
+	bound, found := tables.EndAudit(inode.Root)
+	require.True(t, found)
+	findings := Findings{GetAudit: func(uint64) *Finding { return &Finding{Bound: bound} }}
+	require.Equal(t, Decision{Audits: []uint64{inode.Root}}, tables.DecideGrowth(inode.Root, Usage{Bytes: 100}, findings))
+	require.Equal(t, Decision{IsRefused: true}, tables.DecideGrowth(inode.Root, Usage{Bytes: 101}, findings))
+
+	for refused, expected := range map[*pb.RefusedGrowth]syscall.Errno{
+		nil: 0, {Directory: inode.Root, Bytes: 101}: syscall.EDQUOT, {Directory: inode.Root, Bytes: 102}: 0, {Directory: 2, Bytes: 101}: 0,
+	} {
+		errno, awaitsAudit := tables.CheckQuotas(inode.Root, Growth{Usage: Usage{Bytes: 101}, refused: refused})
+		require.Equal(t, []any{expected, expected == 0}, []any{errno, awaitsAudit}, refused)
+	}
+}
+
 func TestAuditReachesOnlyThePartitionsBelow(t *testing.T) {
 	const near, distant, unrelated = 1 << 24, 2 << 24, 3 << 24
 	tables := newTablesWithExtents(t)

@@ -67,6 +67,8 @@ type Outcome struct {
 	IsFreezeStart bool
 	// IsFrozen reports that a freeze is the reason for Locked.
 	IsFrozen bool
+	// QuotaWait is View.QuotaWait.
+	QuotaWait *QuotaWait
 	// IntentIndex is the log index of an intent or of a freeze.
 	IntentIndex uint64
 	LeaseKeys   []*pb.LeaseKey
@@ -175,7 +177,7 @@ func (a *Applier) applyUnlessFrozen(p *Partition, entry Entry) (outcome Outcome,
 func NewOperation(command *pb.PartitionCommand, now int64) namespace.Operation {
 	return namespace.Operation{
 		Mutation: command.Mutation, Caller: command.Credentials, ClientID: command.Session.GetClientId(), Time: now,
-		Rules: getRules(command).Rules, Version: command.Version, Random: command.Random,
+		Rules: getRules(command).Rules, Version: command.Version, Random: command.Random, RefusedGrowth: command.RefusedGrowth,
 	}
 }
 
@@ -277,7 +279,7 @@ func (a *Applier) planAndApply(p *Partition, entry Entry, operation namespace.Op
 		planner.PlanInodeChange(&a.view, operation)
 	}
 	if a.view.Disposition != Done {
-		return Outcome{Disposition: a.view.Disposition}
+		return Outcome{Disposition: a.view.Disposition, QuotaWait: a.view.QuotaWait}
 	}
 	if disposition := p.checkPreconditions(planner.Steps); disposition == Redirect {
 		return Outcome{Disposition: NeedsTransaction}

@@ -86,11 +86,21 @@ func (p *Partition) applyQuotaChange(operation namespace.Operation) Outcome {
 func (v *View) CheckQuotas(directory uint64, growth namespace.Growth) syscall.Errno {
 	errno, awaitsAudit := v.partition.tables.CheckQuotas(directory, growth)
 	// An acknowledged removal or move may still be an intent, and a total without reports has had no audit that waits for it.
-	if p := v.partition; errno != 0 && p.version >= pb.CommandVersion_COMMAND_VERSION_4 && p.hasPendingStep(growth.GetArrivalIndex(), p.leavesQuotaDirectory) {
+	if p := v.partition; errno != 0 && p.version >= pb.CommandVersion_COMMAND_VERSION_4 && p.hasPendingStep(growth.ArrivalIndex, p.leavesQuotaDirectory) {
 		errno, awaitsAudit = 0, true
 	}
 	if awaitsAudit && v.Disposition == Done {
-		v.Disposition = Locked
+		if v.Disposition = Locked; v.partition.version >= pb.CommandVersion_COMMAND_VERSION_4 {
+			v.QuotaWait = &QuotaWait{Directory: directory, Growth: growth}
+		}
 	}
 	return errno
+}
+
+// QuotaWait is the growth of a mutation that the quotas neither admit nor refuse yet.
+type QuotaWait struct {
+	Directory uint64
+	Growth    namespace.Growth
+	// ArrivalSerial belongs to the leader, which sets it when it first examines the wait.
+	ArrivalSerial uint64
 }

@@ -14,6 +14,8 @@ type View struct {
 	partition *Partition
 	// Disposition is Done until a read meets an intent (Locked) or leaves the range (NeedsTransaction).
 	Disposition Disposition
+	// QuotaWait is set if a quota is the reason for Locked, from version 4 on.
+	QuotaWait *QuotaWait
 }
 
 // NewView returns a view of the current state.

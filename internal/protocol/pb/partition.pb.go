@@ -242,8 +242,10 @@ type PartitionCommand struct {
 	BoundsDentryGrowth bool `protobuf:"varint,52,opt,name=bounds_dentry_growth,json=boundsDentryGrowth,proto3" json:"bounds_dentry_growth,omitempty"`
 	// With mutation: stores ENOSPC as its result, because its transaction has met that bound.
 	LacksDentrySpace bool `protobuf:"varint,53,opt,name=lacks_dentry_space,json=lacksDentrySpace,proto3" json:"lacks_dentry_space,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With mutation: an audit or a check has confirmed that a quota refuses this growth. Requires cluster version 4.
+	RefusedGrowth *RefusedGrowth `protobuf:"bytes,110,opt,name=refused_growth,json=refusedGrowth,proto3" json:"refused_growth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PartitionCommand) Reset() {
@@ -540,6 +542,13 @@ func (x *PartitionCommand) GetLacksDentrySpace() bool {
 		return x.LacksDentrySpace
 	}
 	return false
+}
+
+func (x *PartitionCommand) GetRefusedGrowth() *RefusedGrowth {
+	if x != nil {
+		return x.RefusedGrowth
+	}
+	return nil
 }
 
 // Intent is a prepared transaction on a participant.
@@ -1166,7 +1175,7 @@ const file_partition_proto_rawDesc = "" +
 	"\n" +
 	"\x0fpartition.proto\x12\arangefs\x1a\x0econtents.proto\x1a\tcut.proto\x1a\n" +
 	"dump.proto\x1a\n" +
-	"edge.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x0esnapshot.proto\x1a\x11transaction.proto\x1a\vusage.proto\"\xf3\r\n" +
+	"edge.proto\x1a\x0fnamespace.proto\x1a\vroute.proto\x1a\x0esnapshot.proto\x1a\x11transaction.proto\x1a\vusage.proto\"\xb2\x0e\n" +
 	"\x10PartitionCommand\x121\n" +
 	"\aversion\x18\r \x01(\x0e2\x17.rangefs.CommandVersionR\aversion\x12(\n" +
 	"\x04kind\x18\x0e \x01(\x0e2\x14.rangefs.CommandKindR\x04kind\x12\x16\n" +
@@ -1208,7 +1217,8 @@ const file_partition_proto_rawDesc = "" +
 	"\x12withheld_age_index\x186 \x01(\x04R\x10withheldAgeIndex\x128\n" +
 	"\x18withheld_age_nanoseconds\x187 \x01(\x03R\x16withheldAgeNanoseconds\x120\n" +
 	"\x14bounds_dentry_growth\x184 \x01(\bR\x12boundsDentryGrowth\x12,\n" +
-	"\x12lacks_dentry_space\x185 \x01(\bR\x10lacksDentrySpace\"J\n" +
+	"\x12lacks_dentry_space\x185 \x01(\bR\x10lacksDentrySpace\x12=\n" +
+	"\x0erefused_growth\x18n \x01(\v2\x16.rangefs.RefusedGrowthR\rrefusedGrowth\"J\n" +
 	"\x06Intent\x12*\n" +
 	"\aprepare\x18\x01 \x01(\v2\x10.rangefs.PrepareR\aprepare\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\"S\n" +
@@ -1333,10 +1343,11 @@ var file_partition_proto_goTypes = []any{
 	(*PartitionAssignment)(nil), // 22: rangefs.PartitionAssignment
 	(*Freeze)(nil),              // 23: rangefs.Freeze
 	(*DumpChunk)(nil),           // 24: rangefs.DumpChunk
-	(*Result)(nil),              // 25: rangefs.Result
-	(*ContentsState)(nil),       // 26: rangefs.ContentsState
-	(*StoredGeneration)(nil),    // 27: rangefs.StoredGeneration
-	(*StoredSnapshot)(nil),      // 28: rangefs.StoredSnapshot
+	(*RefusedGrowth)(nil),       // 25: rangefs.RefusedGrowth
+	(*Result)(nil),              // 26: rangefs.Result
+	(*ContentsState)(nil),       // 27: rangefs.ContentsState
+	(*StoredGeneration)(nil),    // 28: rangefs.StoredGeneration
+	(*StoredSnapshot)(nil),      // 29: rangefs.StoredSnapshot
 }
 var file_partition_proto_depIdxs = []int32{
 	0,  // 0: rangefs.PartitionCommand.version:type_name -> rangefs.CommandVersion
@@ -1356,26 +1367,27 @@ var file_partition_proto_depIdxs = []int32{
 	22, // 14: rangefs.PartitionCommand.assignment:type_name -> rangefs.PartitionAssignment
 	23, // 15: rangefs.PartitionCommand.freeze:type_name -> rangefs.Freeze
 	24, // 16: rangefs.PartitionCommand.load:type_name -> rangefs.DumpChunk
-	19, // 17: rangefs.Intent.prepare:type_name -> rangefs.Prepare
-	25, // 18: rangefs.StoredResult.result:type_name -> rangefs.Result
-	4,  // 19: rangefs.StoredSession.results:type_name -> rangefs.StoredResult
-	22, // 20: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
-	5,  // 21: rangefs.PartitionCheckpoint.sessions:type_name -> rangefs.StoredSession
-	3,  // 22: rangefs.PartitionCheckpoint.intents:type_name -> rangefs.Intent
-	18, // 23: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
-	23, // 24: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
-	6,  // 25: rangefs.PartitionCheckpoint.name_filters:type_name -> rangefs.StoredNameFilter
-	8,  // 26: rangefs.PartitionCheckpoint.name_watches:type_name -> rangefs.StoredNameWatch
-	7,  // 27: rangefs.PartitionCheckpoint.withheld_keys:type_name -> rangefs.StoredWithheldKey
-	0,  // 28: rangefs.PartitionCheckpoint.command_version:type_name -> rangefs.CommandVersion
-	26, // 29: rangefs.PartitionCheckpoint.contents:type_name -> rangefs.ContentsState
-	27, // 30: rangefs.PartitionCheckpoint.generations:type_name -> rangefs.StoredGeneration
-	28, // 31: rangefs.PartitionCheckpoint.snapshots:type_name -> rangefs.StoredSnapshot
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 17: rangefs.PartitionCommand.refused_growth:type_name -> rangefs.RefusedGrowth
+	19, // 18: rangefs.Intent.prepare:type_name -> rangefs.Prepare
+	26, // 19: rangefs.StoredResult.result:type_name -> rangefs.Result
+	4,  // 20: rangefs.StoredSession.results:type_name -> rangefs.StoredResult
+	22, // 21: rangefs.PartitionCheckpoint.assignment:type_name -> rangefs.PartitionAssignment
+	5,  // 22: rangefs.PartitionCheckpoint.sessions:type_name -> rangefs.StoredSession
+	3,  // 23: rangefs.PartitionCheckpoint.intents:type_name -> rangefs.Intent
+	18, // 24: rangefs.PartitionCheckpoint.decisions:type_name -> rangefs.Decision
+	23, // 25: rangefs.PartitionCheckpoint.freeze:type_name -> rangefs.Freeze
+	6,  // 26: rangefs.PartitionCheckpoint.name_filters:type_name -> rangefs.StoredNameFilter
+	8,  // 27: rangefs.PartitionCheckpoint.name_watches:type_name -> rangefs.StoredNameWatch
+	7,  // 28: rangefs.PartitionCheckpoint.withheld_keys:type_name -> rangefs.StoredWithheldKey
+	0,  // 29: rangefs.PartitionCheckpoint.command_version:type_name -> rangefs.CommandVersion
+	27, // 30: rangefs.PartitionCheckpoint.contents:type_name -> rangefs.ContentsState
+	28, // 31: rangefs.PartitionCheckpoint.generations:type_name -> rangefs.StoredGeneration
+	29, // 32: rangefs.PartitionCheckpoint.snapshots:type_name -> rangefs.StoredSnapshot
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_partition_proto_init() }

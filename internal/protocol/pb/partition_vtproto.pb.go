@@ -62,6 +62,7 @@ func (m *PartitionCommand) CloneVT() *PartitionCommand {
 	r.WithheldAgeNanoseconds = m.WithheldAgeNanoseconds
 	r.BoundsDentryGrowth = m.BoundsDentryGrowth
 	r.LacksDentrySpace = m.LacksDentrySpace
+	r.RefusedGrowth = m.RefusedGrowth.CloneVT()
 	if rhs := m.Forget; rhs != nil {
 		tmpContainer := make([]*TransactionID, len(rhs))
 		for k, v := range rhs {
@@ -430,6 +431,9 @@ func (this *PartitionCommand) EqualVT(that *PartitionCommand) bool {
 		return false
 	}
 	if this.TracksContents != that.TracksContents {
+		return false
+	}
+	if !this.RefusedGrowth.EqualVT(that.RefusedGrowth) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -841,6 +845,18 @@ func (m *PartitionCommand) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RefusedGrowth != nil {
+		size, err := m.RefusedGrowth.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6
+		i--
+		dAtA[i] = 0xf2
 	}
 	if m.TracksContents {
 		i--
@@ -1921,6 +1937,10 @@ func (m *PartitionCommand) SizeVT() (n int) {
 	}
 	if m.TracksContents {
 		n += 3
+	}
+	if m.RefusedGrowth != nil {
+		l = m.RefusedGrowth.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3175,6 +3195,42 @@ func (m *PartitionCommand) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.TracksContents = bool(v != 0)
+		case 110:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RefusedGrowth", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.RefusedGrowth == nil {
+				m.RefusedGrowth = &RefusedGrowth{}
+			}
+			if err := m.RefusedGrowth.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

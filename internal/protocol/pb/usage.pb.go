@@ -412,10 +412,11 @@ type UsageRequest struct {
 	// The next fields need cluster version 4.
 	// The request has one query. Its flags are those of the recipient's own quotas, by audits that start after the request.
 	IsCheck bool `protobuf:"varint,8,opt,name=is_check,json=isCheck,proto3" json:"is_check,omitempty"`
-	// For the repetition of a check: UsageReply.pending_arrival_index.
-	ArrivalIndex uint64 `protobuf:"varint,9,opt,name=arrival_index,json=arrivalIndex,proto3" json:"arrival_index,omitempty"`
+	// For the repetition of a check: UsageReply.pending_arrival_serial.
+	ArrivalSerial uint64 `protobuf:"varint,9,opt,name=arrival_serial,json=arrivalSerial,proto3" json:"arrival_serial,omitempty"`
 	// The request has nothing else. These directories of the sender have a limit of bytes, and files whose inodes the recipient owns.
-	LimitedDirectories []uint64 `protobuf:"varint,10,rep,packed,name=limited_directories,json=limitedDirectories,proto3" json:"limited_directories,omitempty"`
+	// Only directory and byte_limit are set.
+	ByteLimits []*QuotaFlags `protobuf:"bytes,14,rep,name=byte_limits,json=byteLimits,proto3" json:"byte_limits,omitempty"`
 	// Unless zero: a flush concerns only the recipients, and a trace only the sources, that have one of these bits.
 	PartitionMask uint64 `protobuf:"fixed64,11,opt,name=partition_mask,json=partitionMask,proto3" json:"partition_mask,omitempty"`
 	// A flush does not concern these recipients either, by partition id.
@@ -512,16 +513,16 @@ func (x *UsageRequest) GetIsCheck() bool {
 	return false
 }
 
-func (x *UsageRequest) GetArrivalIndex() uint64 {
+func (x *UsageRequest) GetArrivalSerial() uint64 {
 	if x != nil {
-		return x.ArrivalIndex
+		return x.ArrivalSerial
 	}
 	return 0
 }
 
-func (x *UsageRequest) GetLimitedDirectories() []uint64 {
+func (x *UsageRequest) GetByteLimits() []*QuotaFlags {
 	if x != nil {
-		return x.LimitedDirectories
+		return x.ByteLimits
 	}
 	return nil
 }
@@ -555,16 +556,18 @@ type UsageReply struct {
 	// For a flush: the recipient's count of changes of usage at its start, and the highest start of a partition that has reported to it.
 	Sequence      uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	HighestSender uint64 `protobuf:"varint,3,opt,name=highest_sender,json=highestSender,proto3" json:"highest_sender,omitempty"`
-	// For a check, unless zero: an audit is still running, and the sender repeats the check with this index.
-	PendingArrivalIndex uint64 `protobuf:"varint,4,opt,name=pending_arrival_index,json=pendingArrivalIndex,proto3" json:"pending_arrival_index,omitempty"`
+	// For a check, unless zero: an audit is still running, and the sender repeats the check with this number.
+	PendingArrivalSerial uint64 `protobuf:"varint,4,opt,name=pending_arrival_serial,json=pendingArrivalSerial,proto3" json:"pending_arrival_serial,omitempty"`
 	// For a check, unless zero: the ancestor in another partition, at or above which a limit may be reached.
 	NextDirectory uint64 `protobuf:"varint,5,opt,name=next_directory,json=nextDirectory,proto3" json:"next_directory,omitempty"`
 	// For a trace: subdirectories, and the starts of the partitions with files. With is_incomplete, there are too many.
 	SourceDirectories []uint64 `protobuf:"varint,6,rep,packed,name=source_directories,json=sourceDirectories,proto3" json:"source_directories,omitempty"`
 	SourcePartitions  []uint64 `protobuf:"varint,7,rep,packed,name=source_partitions,json=sourcePartitions,proto3" json:"source_partitions,omitempty"`
 	IsIncomplete      bool     `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Parallel to quota_flags, or empty: the nanoseconds for which no name should move within or out of the source.
+	MovePauses    []int64 `protobuf:"varint,9,rep,packed,name=move_pauses,json=movePauses,proto3" json:"move_pauses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UsageReply) Reset() {
@@ -618,9 +621,9 @@ func (x *UsageReply) GetHighestSender() uint64 {
 	return 0
 }
 
-func (x *UsageReply) GetPendingArrivalIndex() uint64 {
+func (x *UsageReply) GetPendingArrivalSerial() uint64 {
 	if x != nil {
-		return x.PendingArrivalIndex
+		return x.PendingArrivalSerial
 	}
 	return 0
 }
@@ -651,6 +654,13 @@ func (x *UsageReply) GetIsIncomplete() bool {
 		return x.IsIncomplete
 	}
 	return false
+}
+
+func (x *UsageReply) GetMovePauses() []int64 {
+	if x != nil {
+		return x.MovePauses
+	}
+	return nil
 }
 
 // UsageChange names a report that is due.
@@ -728,10 +738,8 @@ type QuotaFlags struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Directory uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
 	Flags     uint32                 `protobuf:"varint,2,opt,name=flags,proto3" json:"flags,omitempty"`
-	// The next fields need cluster version 4.
-	ByteLimit uint64 `protobuf:"varint,3,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
-	// Unless zero: the flags are the result of checks that the leader has started after applying this index.
-	CheckedIndex  uint64 `protobuf:"varint,4,opt,name=checked_index,json=checkedIndex,proto3" json:"checked_index,omitempty"`
+	// Cluster version 4.
+	ByteLimit     uint64 `protobuf:"varint,3,opt,name=byte_limit,json=byteLimit,proto3" json:"byte_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,9 +795,55 @@ func (x *QuotaFlags) GetByteLimit() uint64 {
 	return 0
 }
 
-func (x *QuotaFlags) GetCheckedIndex() uint64 {
+// RefusedGrowth is what a mutation would have added to a directory when the leader confirmed its refusal.
+type RefusedGrowth struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Directory     uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	Bytes         uint64                 `protobuf:"varint,2,opt,name=bytes,proto3" json:"bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RefusedGrowth) Reset() {
+	*x = RefusedGrowth{}
+	mi := &file_usage_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RefusedGrowth) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RefusedGrowth) ProtoMessage() {}
+
+func (x *RefusedGrowth) ProtoReflect() protoreflect.Message {
+	mi := &file_usage_proto_msgTypes[8]
 	if x != nil {
-		return x.CheckedIndex
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RefusedGrowth.ProtoReflect.Descriptor instead.
+func (*RefusedGrowth) Descriptor() ([]byte, []int) {
+	return file_usage_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *RefusedGrowth) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *RefusedGrowth) GetBytes() uint64 {
+	if x != nil {
+		return x.Bytes
 	}
 	return 0
 }
@@ -808,7 +862,7 @@ type UsageSettlement struct {
 	// Absent at the end of the scan.
 	NextScan []byte        `protobuf:"bytes,6,opt,name=next_scan,json=nextScan,proto3,oneof" json:"next_scan,omitempty"`
 	Claims   []*UsageClaim `protobuf:"bytes,7,rep,name=claims,proto3" json:"claims,omitempty"`
-	// The directories of the quotas whose audits start, succeed, fail, and are no longer needed.
+	// The directories of the quotas whose audits start, succeed, fail, and are no longer needed. Cluster version 4 only drops them.
 	StartedAudits  []uint64 `protobuf:"varint,8,rep,packed,name=started_audits,json=startedAudits,proto3" json:"started_audits,omitempty"`
 	FinishedAudits []uint64 `protobuf:"varint,9,rep,packed,name=finished_audits,json=finishedAudits,proto3" json:"finished_audits,omitempty"`
 	FailedAudits   []uint64 `protobuf:"varint,10,rep,packed,name=failed_audits,json=failedAudits,proto3" json:"failed_audits,omitempty"`
@@ -819,7 +873,7 @@ type UsageSettlement struct {
 
 func (x *UsageSettlement) Reset() {
 	*x = UsageSettlement{}
-	mi := &file_usage_proto_msgTypes[8]
+	mi := &file_usage_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +885,7 @@ func (x *UsageSettlement) String() string {
 func (*UsageSettlement) ProtoMessage() {}
 
 func (x *UsageSettlement) ProtoReflect() protoreflect.Message {
-	mi := &file_usage_proto_msgTypes[8]
+	mi := &file_usage_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +898,7 @@ func (x *UsageSettlement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSettlement.ProtoReflect.Descriptor instead.
 func (*UsageSettlement) Descriptor() ([]byte, []int) {
-	return file_usage_proto_rawDescGZIP(), []int{8}
+	return file_usage_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UsageSettlement) GetLocalChanges() []*UsageChange {
@@ -956,7 +1010,7 @@ const file_usage_proto_rawDesc = "" +
 	"UsageClaim\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\x04R\tdirectory\x12,\n" +
-	"\x12earlier_name_count\x18\x03 \x01(\rR\x10earlierNameCount\"\xe9\x03\n" +
+	"\x12earlier_name_count\x18\x03 \x01(\rR\x10earlierNameCount\"\xf6\x03\n" +
 	"\fUsageRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +
@@ -965,36 +1019,41 @@ const file_usage_proto_rawDesc = "" +
 	"\aqueries\x18\x05 \x03(\x04R\aqueries\x12\x1b\n" +
 	"\tis_urgent\x18\x06 \x01(\bR\bisUrgent\x12\x19\n" +
 	"\bis_flush\x18\a \x01(\bR\aisFlush\x12\x19\n" +
-	"\bis_check\x18\b \x01(\bR\aisCheck\x12#\n" +
-	"\rarrival_index\x18\t \x01(\x04R\farrivalIndex\x12/\n" +
-	"\x13limited_directories\x18\n" +
-	" \x03(\x04R\x12limitedDirectories\x12%\n" +
+	"\bis_check\x18\b \x01(\bR\aisCheck\x12%\n" +
+	"\x0earrival_serial\x18\t \x01(\x04R\rarrivalSerial\x124\n" +
+	"\vbyte_limits\x18\x0e \x03(\v2\x13.rangefs.QuotaFlagsR\n" +
+	"byteLimits\x12%\n" +
 	"\x0epartition_mask\x18\v \x01(\x06R\rpartitionMask\x12/\n" +
 	"\x13excluded_partitions\x18\f \x03(\x04R\x12excludedPartitions\x12-\n" +
-	"\x12traced_directories\x18\r \x03(\x04R\x11tracedDirectories\"\xcc\x02\n" +
+	"\x12traced_directories\x18\r \x03(\x04R\x11tracedDirectoriesJ\x04\b\n" +
+	"\x10\v\"\xef\x02\n" +
 	"\n" +
 	"UsageReply\x12\x1f\n" +
 	"\vbyte_limits\x18\x01 \x03(\x04R\n" +
 	"byteLimits\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
-	"\x0ehighest_sender\x18\x03 \x01(\x04R\rhighestSender\x122\n" +
-	"\x15pending_arrival_index\x18\x04 \x01(\x04R\x13pendingArrivalIndex\x12%\n" +
+	"\x0ehighest_sender\x18\x03 \x01(\x04R\rhighestSender\x124\n" +
+	"\x16pending_arrival_serial\x18\x04 \x01(\x04R\x14pendingArrivalSerial\x12%\n" +
 	"\x0enext_directory\x18\x05 \x01(\x04R\rnextDirectory\x12-\n" +
 	"\x12source_directories\x18\x06 \x03(\x04R\x11sourceDirectories\x12+\n" +
 	"\x11source_partitions\x18\a \x03(\x04R\x10sourcePartitions\x12#\n" +
-	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\"\xa9\x01\n" +
+	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\x12\x1f\n" +
+	"\vmove_pauses\x18\t \x03(\x03R\n" +
+	"movePauses\"\xa9\x01\n" +
 	"\vUsageChange\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12#\n" +
 	"\rformer_parent\x18\x02 \x01(\x04R\fformerParent\x12%\n" +
 	"\x0ereleased_bytes\x18\x03 \x01(\x04R\rreleasedBytes\x120\n" +
-	"\x14released_inode_count\x18\x04 \x01(\x04R\x12releasedInodeCount\"\x84\x01\n" +
+	"\x14released_inode_count\x18\x04 \x01(\x04R\x12releasedInodeCount\"e\n" +
 	"\n" +
 	"QuotaFlags\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x14\n" +
 	"\x05flags\x18\x02 \x01(\rR\x05flags\x12\x1d\n" +
 	"\n" +
-	"byte_limit\x18\x03 \x01(\x04R\tbyteLimit\x12#\n" +
-	"\rchecked_index\x18\x04 \x01(\x04R\fcheckedIndex\"\x8b\x04\n" +
+	"byte_limit\x18\x03 \x01(\x04R\tbyteLimitJ\x04\b\x04\x10\x05\"C\n" +
+	"\rRefusedGrowth\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x14\n" +
+	"\x05bytes\x18\x02 \x01(\x04R\x05bytes\"\x8b\x04\n" +
 	"\x0fUsageSettlement\x129\n" +
 	"\rlocal_changes\x18\x01 \x03(\v2\x14.rangefs.UsageChangeR\flocalChanges\x12?\n" +
 	"\x10reported_changes\x18\x02 \x03(\v2\x14.rangefs.UsageChangeR\x0freportedChanges\x12\x1a\n" +
@@ -1032,7 +1091,7 @@ func file_usage_proto_rawDescGZIP() []byte {
 }
 
 var file_usage_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_usage_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_usage_proto_goTypes = []any{
 	(QuotaFlag)(0),          // 0: rangefs.QuotaFlag
 	(*DirectoryQuota)(nil),  // 1: rangefs.DirectoryQuota
@@ -1043,21 +1102,23 @@ var file_usage_proto_goTypes = []any{
 	(*UsageReply)(nil),      // 6: rangefs.UsageReply
 	(*UsageChange)(nil),     // 7: rangefs.UsageChange
 	(*QuotaFlags)(nil),      // 8: rangefs.QuotaFlags
-	(*UsageSettlement)(nil), // 9: rangefs.UsageSettlement
+	(*RefusedGrowth)(nil),   // 9: rangefs.RefusedGrowth
+	(*UsageSettlement)(nil), // 10: rangefs.UsageSettlement
 }
 var file_usage_proto_depIdxs = []int32{
 	1, // 0: rangefs.DirectoryUsage.quota:type_name -> rangefs.DirectoryQuota
 	3, // 1: rangefs.UsageRequest.reports:type_name -> rangefs.UsageReport
 	4, // 2: rangefs.UsageRequest.claims:type_name -> rangefs.UsageClaim
-	7, // 3: rangefs.UsageSettlement.local_changes:type_name -> rangefs.UsageChange
-	7, // 4: rangefs.UsageSettlement.reported_changes:type_name -> rangefs.UsageChange
-	8, // 5: rangefs.UsageSettlement.quota_flags:type_name -> rangefs.QuotaFlags
-	4, // 6: rangefs.UsageSettlement.claims:type_name -> rangefs.UsageClaim
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	8, // 3: rangefs.UsageRequest.byte_limits:type_name -> rangefs.QuotaFlags
+	7, // 4: rangefs.UsageSettlement.local_changes:type_name -> rangefs.UsageChange
+	7, // 5: rangefs.UsageSettlement.reported_changes:type_name -> rangefs.UsageChange
+	8, // 6: rangefs.UsageSettlement.quota_flags:type_name -> rangefs.QuotaFlags
+	4, // 7: rangefs.UsageSettlement.claims:type_name -> rangefs.UsageClaim
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_usage_proto_init() }
@@ -1065,14 +1126,14 @@ func file_usage_proto_init() {
 	if File_usage_proto != nil {
 		return
 	}
-	file_usage_proto_msgTypes[8].OneofWrappers = []any{}
+	file_usage_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_usage_proto_rawDesc), len(file_usage_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   9,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -114,7 +114,7 @@ func (m *UsageRequest) CloneVT() *UsageRequest {
 	r.IsUrgent = m.IsUrgent
 	r.IsFlush = m.IsFlush
 	r.IsCheck = m.IsCheck
-	r.ArrivalIndex = m.ArrivalIndex
+	r.ArrivalSerial = m.ArrivalSerial
 	r.PartitionMask = m.PartitionMask
 	if rhs := m.Reports; rhs != nil {
 		tmpContainer := make([]*UsageReport, len(rhs))
@@ -135,10 +135,12 @@ func (m *UsageRequest) CloneVT() *UsageRequest {
 		copy(tmpContainer, rhs)
 		r.Queries = tmpContainer
 	}
-	if rhs := m.LimitedDirectories; rhs != nil {
-		tmpContainer := make([]uint64, len(rhs))
-		copy(tmpContainer, rhs)
-		r.LimitedDirectories = tmpContainer
+	if rhs := m.ByteLimits; rhs != nil {
+		tmpContainer := make([]*QuotaFlags, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.ByteLimits = tmpContainer
 	}
 	if rhs := m.ExcludedPartitions; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
@@ -168,7 +170,7 @@ func (m *UsageReply) CloneVT() *UsageReply {
 	r := new(UsageReply)
 	r.Sequence = m.Sequence
 	r.HighestSender = m.HighestSender
-	r.PendingArrivalIndex = m.PendingArrivalIndex
+	r.PendingArrivalSerial = m.PendingArrivalSerial
 	r.NextDirectory = m.NextDirectory
 	r.IsIncomplete = m.IsIncomplete
 	if rhs := m.ByteLimits; rhs != nil {
@@ -185,6 +187,11 @@ func (m *UsageReply) CloneVT() *UsageReply {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.SourcePartitions = tmpContainer
+	}
+	if rhs := m.MovePauses; rhs != nil {
+		tmpContainer := make([]int64, len(rhs))
+		copy(tmpContainer, rhs)
+		r.MovePauses = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -225,7 +232,6 @@ func (m *QuotaFlags) CloneVT() *QuotaFlags {
 	r.Directory = m.Directory
 	r.Flags = m.Flags
 	r.ByteLimit = m.ByteLimit
-	r.CheckedIndex = m.CheckedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -234,6 +240,24 @@ func (m *QuotaFlags) CloneVT() *QuotaFlags {
 }
 
 func (m *QuotaFlags) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *RefusedGrowth) CloneVT() *RefusedGrowth {
+	if m == nil {
+		return (*RefusedGrowth)(nil)
+	}
+	r := new(RefusedGrowth)
+	r.Directory = m.Directory
+	r.Bytes = m.Bytes
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *RefusedGrowth) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -500,17 +524,8 @@ func (this *UsageRequest) EqualVT(that *UsageRequest) bool {
 	if this.IsCheck != that.IsCheck {
 		return false
 	}
-	if this.ArrivalIndex != that.ArrivalIndex {
+	if this.ArrivalSerial != that.ArrivalSerial {
 		return false
-	}
-	if len(this.LimitedDirectories) != len(that.LimitedDirectories) {
-		return false
-	}
-	for i, vx := range this.LimitedDirectories {
-		vy := that.LimitedDirectories[i]
-		if vx != vy {
-			return false
-		}
 	}
 	if this.PartitionMask != that.PartitionMask {
 		return false
@@ -531,6 +546,23 @@ func (this *UsageRequest) EqualVT(that *UsageRequest) bool {
 		vy := that.TracedDirectories[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.ByteLimits) != len(that.ByteLimits) {
+		return false
+	}
+	for i, vx := range this.ByteLimits {
+		vy := that.ByteLimits[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &QuotaFlags{}
+			}
+			if q == nil {
+				q = &QuotaFlags{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -564,7 +596,7 @@ func (this *UsageReply) EqualVT(that *UsageReply) bool {
 	if this.HighestSender != that.HighestSender {
 		return false
 	}
-	if this.PendingArrivalIndex != that.PendingArrivalIndex {
+	if this.PendingArrivalSerial != that.PendingArrivalSerial {
 		return false
 	}
 	if this.NextDirectory != that.NextDirectory {
@@ -590,6 +622,15 @@ func (this *UsageReply) EqualVT(that *UsageReply) bool {
 	}
 	if this.IsIncomplete != that.IsIncomplete {
 		return false
+	}
+	if len(this.MovePauses) != len(that.MovePauses) {
+		return false
+	}
+	for i, vx := range this.MovePauses {
+		vy := that.MovePauses[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -644,14 +685,33 @@ func (this *QuotaFlags) EqualVT(that *QuotaFlags) bool {
 	if this.ByteLimit != that.ByteLimit {
 		return false
 	}
-	if this.CheckedIndex != that.CheckedIndex {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *QuotaFlags) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*QuotaFlags)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *RefusedGrowth) EqualVT(that *RefusedGrowth) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.Directory != that.Directory {
+		return false
+	}
+	if this.Bytes != that.Bytes {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *RefusedGrowth) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*RefusedGrowth)
 	if !ok {
 		return false
 	}
@@ -1064,6 +1124,18 @@ func (m *UsageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ByteLimits) > 0 {
+		for iNdEx := len(m.ByteLimits) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.ByteLimits[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x72
+		}
+	}
 	if len(m.TracedDirectories) > 0 {
 		var pksize2 int
 		for _, num := range m.TracedDirectories {
@@ -1110,28 +1182,8 @@ func (m *UsageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x59
 	}
-	if len(m.LimitedDirectories) > 0 {
-		var pksize6 int
-		for _, num := range m.LimitedDirectories {
-			pksize6 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize6
-		j5 := i
-		for _, num := range m.LimitedDirectories {
-			for num >= 1<<7 {
-				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j5++
-			}
-			dAtA[j5] = uint8(num)
-			j5++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
-		i--
-		dAtA[i] = 0x52
-	}
-	if m.ArrivalIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArrivalIndex))
+	if m.ArrivalSerial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ArrivalSerial))
 		i--
 		dAtA[i] = 0x48
 	}
@@ -1166,22 +1218,22 @@ func (m *UsageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x30
 	}
 	if len(m.Queries) > 0 {
-		var pksize8 int
+		var pksize6 int
 		for _, num := range m.Queries {
-			pksize8 += protohelpers.SizeOfVarint(uint64(num))
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize8
-		j7 := i
+		i -= pksize6
+		j5 := i
 		for _, num := range m.Queries {
 			for num >= 1<<7 {
-				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j7++
+				j5++
 			}
-			dAtA[j7] = uint8(num)
-			j7++
+			dAtA[j5] = uint8(num)
+			j5++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
 		i--
 		dAtA[i] = 0x2a
 	}
@@ -1252,6 +1304,27 @@ func (m *UsageReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MovePauses) > 0 {
+		var pksize2 int
+		for _, num := range m.MovePauses {
+			pksize2 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize2
+		j1 := i
+		for _, num1 := range m.MovePauses {
+			num := uint64(num1)
+			for num >= 1<<7 {
+				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j1++
+			}
+			dAtA[j1] = uint8(num)
+			j1++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.IsIncomplete {
 		i--
 		if m.IsIncomplete {
@@ -1263,33 +1336,13 @@ func (m *UsageReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x40
 	}
 	if len(m.SourcePartitions) > 0 {
-		var pksize2 int
-		for _, num := range m.SourcePartitions {
-			pksize2 += protohelpers.SizeOfVarint(uint64(num))
-		}
-		i -= pksize2
-		j1 := i
-		for _, num := range m.SourcePartitions {
-			for num >= 1<<7 {
-				dAtA[j1] = uint8(uint64(num)&0x7f | 0x80)
-				num >>= 7
-				j1++
-			}
-			dAtA[j1] = uint8(num)
-			j1++
-		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize2))
-		i--
-		dAtA[i] = 0x3a
-	}
-	if len(m.SourceDirectories) > 0 {
 		var pksize4 int
-		for _, num := range m.SourceDirectories {
+		for _, num := range m.SourcePartitions {
 			pksize4 += protohelpers.SizeOfVarint(uint64(num))
 		}
 		i -= pksize4
 		j3 := i
-		for _, num := range m.SourceDirectories {
+		for _, num := range m.SourcePartitions {
 			for num >= 1<<7 {
 				dAtA[j3] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
@@ -1300,6 +1353,26 @@ func (m *UsageReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize4))
 		i--
+		dAtA[i] = 0x3a
+	}
+	if len(m.SourceDirectories) > 0 {
+		var pksize6 int
+		for _, num := range m.SourceDirectories {
+			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+		}
+		i -= pksize6
+		j5 := i
+		for _, num := range m.SourceDirectories {
+			for num >= 1<<7 {
+				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				num >>= 7
+				j5++
+			}
+			dAtA[j5] = uint8(num)
+			j5++
+		}
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
+		i--
 		dAtA[i] = 0x32
 	}
 	if m.NextDirectory != 0 {
@@ -1307,8 +1380,8 @@ func (m *UsageReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x28
 	}
-	if m.PendingArrivalIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingArrivalIndex))
+	if m.PendingArrivalSerial != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingArrivalSerial))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -1323,22 +1396,22 @@ func (m *UsageReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x10
 	}
 	if len(m.ByteLimits) > 0 {
-		var pksize6 int
+		var pksize8 int
 		for _, num := range m.ByteLimits {
-			pksize6 += protohelpers.SizeOfVarint(uint64(num))
+			pksize8 += protohelpers.SizeOfVarint(uint64(num))
 		}
-		i -= pksize6
-		j5 := i
+		i -= pksize8
+		j7 := i
 		for _, num := range m.ByteLimits {
 			for num >= 1<<7 {
-				dAtA[j5] = uint8(uint64(num)&0x7f | 0x80)
+				dAtA[j7] = uint8(uint64(num)&0x7f | 0x80)
 				num >>= 7
-				j5++
+				j7++
 			}
-			dAtA[j5] = uint8(num)
-			j5++
+			dAtA[j7] = uint8(num)
+			j7++
 		}
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize6))
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(pksize8))
 		i--
 		dAtA[i] = 0xa
 	}
@@ -1428,11 +1501,6 @@ func (m *QuotaFlags) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.CheckedIndex != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckedIndex))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.ByteLimit != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ByteLimit))
 		i--
@@ -1440,6 +1508,49 @@ func (m *QuotaFlags) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Flags != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Flags))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.Directory != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Directory))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *RefusedGrowth) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *RefusedGrowth) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *RefusedGrowth) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Bytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Bytes))
 		i--
 		dAtA[i] = 0x10
 	}
@@ -1772,15 +1883,8 @@ func (m *UsageRequest) SizeVT() (n int) {
 	if m.IsCheck {
 		n += 2
 	}
-	if m.ArrivalIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArrivalIndex))
-	}
-	if len(m.LimitedDirectories) > 0 {
-		l = 0
-		for _, e := range m.LimitedDirectories {
-			l += protohelpers.SizeOfVarint(uint64(e))
-		}
-		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	if m.ArrivalSerial != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ArrivalSerial))
 	}
 	if m.PartitionMask != 0 {
 		n += 9
@@ -1798,6 +1902,12 @@ func (m *UsageRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.ByteLimits) > 0 {
+		for _, e := range m.ByteLimits {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1822,8 +1932,8 @@ func (m *UsageReply) SizeVT() (n int) {
 	if m.HighestSender != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HighestSender))
 	}
-	if m.PendingArrivalIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingArrivalIndex))
+	if m.PendingArrivalSerial != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PendingArrivalSerial))
 	}
 	if m.NextDirectory != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextDirectory))
@@ -1844,6 +1954,13 @@ func (m *UsageReply) SizeVT() (n int) {
 	}
 	if m.IsIncomplete {
 		n += 2
+	}
+	if len(m.MovePauses) > 0 {
+		l = 0
+		for _, e := range m.MovePauses {
+			l += protohelpers.SizeOfVarint(uint64(e))
+		}
+		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1886,8 +2003,21 @@ func (m *QuotaFlags) SizeVT() (n int) {
 	if m.ByteLimit != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ByteLimit))
 	}
-	if m.CheckedIndex != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckedIndex))
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *RefusedGrowth) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Directory != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Directory))
+	}
+	if m.Bytes != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Bytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2873,9 +3003,9 @@ func (m *UsageRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			m.IsCheck = bool(v != 0)
 		case 9:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalSerial", wireType)
 			}
-			m.ArrivalIndex = 0
+			m.ArrivalSerial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2885,86 +3015,10 @@ func (m *UsageRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ArrivalIndex |= uint64(b&0x7F) << shift
+				m.ArrivalSerial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
-			}
-		case 10:
-			if wireType == 0 {
-				var v uint64
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					v |= uint64(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				m.LimitedDirectories = append(m.LimitedDirectories, v)
-			} else if wireType == 2 {
-				var packedLen int
-				for shift := uint(0); ; shift += 7 {
-					if shift >= 64 {
-						return protohelpers.ErrIntOverflow
-					}
-					if iNdEx >= l {
-						return io.ErrUnexpectedEOF
-					}
-					b := dAtA[iNdEx]
-					iNdEx++
-					packedLen |= int(b&0x7F) << shift
-					if b < 0x80 {
-						break
-					}
-				}
-				if packedLen < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				postIndex := iNdEx + packedLen
-				if postIndex < 0 {
-					return protohelpers.ErrInvalidLength
-				}
-				if postIndex > l {
-					return io.ErrUnexpectedEOF
-				}
-				var elementCount int
-				var count int
-				for _, integer := range dAtA[iNdEx:postIndex] {
-					if integer < 128 {
-						count++
-					}
-				}
-				elementCount = count
-				if elementCount != 0 && len(m.LimitedDirectories) == 0 {
-					m.LimitedDirectories = make([]uint64, 0, elementCount)
-				}
-				for iNdEx < postIndex {
-					var v uint64
-					for shift := uint(0); ; shift += 7 {
-						if shift >= 64 {
-							return protohelpers.ErrIntOverflow
-						}
-						if iNdEx >= l {
-							return io.ErrUnexpectedEOF
-						}
-						b := dAtA[iNdEx]
-						iNdEx++
-						v |= uint64(b&0x7F) << shift
-						if b < 0x80 {
-							break
-						}
-					}
-					m.LimitedDirectories = append(m.LimitedDirectories, v)
-				}
-			} else {
-				return fmt.Errorf("proto: wrong wireType = %d for field LimitedDirectories", wireType)
 			}
 		case 11:
 			if wireType != 1 {
@@ -3128,6 +3182,40 @@ func (m *UsageRequest) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field TracedDirectories", wireType)
 			}
+		case 14:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ByteLimits", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ByteLimits = append(m.ByteLimits, &QuotaFlags{})
+			if err := m.ByteLimits[len(m.ByteLimits)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3303,9 +3391,9 @@ func (m *UsageReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PendingArrivalIndex", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field PendingArrivalSerial", wireType)
 			}
-			m.PendingArrivalIndex = 0
+			m.PendingArrivalSerial = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3315,7 +3403,7 @@ func (m *UsageReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PendingArrivalIndex |= uint64(b&0x7F) << shift
+				m.PendingArrivalSerial |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3511,6 +3599,82 @@ func (m *UsageReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsIncomplete = bool(v != 0)
+		case 9:
+			if wireType == 0 {
+				var v int64
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					v |= int64(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				m.MovePauses = append(m.MovePauses, v)
+			} else if wireType == 2 {
+				var packedLen int
+				for shift := uint(0); ; shift += 7 {
+					if shift >= 64 {
+						return protohelpers.ErrIntOverflow
+					}
+					if iNdEx >= l {
+						return io.ErrUnexpectedEOF
+					}
+					b := dAtA[iNdEx]
+					iNdEx++
+					packedLen |= int(b&0x7F) << shift
+					if b < 0x80 {
+						break
+					}
+				}
+				if packedLen < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				postIndex := iNdEx + packedLen
+				if postIndex < 0 {
+					return protohelpers.ErrInvalidLength
+				}
+				if postIndex > l {
+					return io.ErrUnexpectedEOF
+				}
+				var elementCount int
+				var count int
+				for _, integer := range dAtA[iNdEx:postIndex] {
+					if integer < 128 {
+						count++
+					}
+				}
+				elementCount = count
+				if elementCount != 0 && len(m.MovePauses) == 0 {
+					m.MovePauses = make([]int64, 0, elementCount)
+				}
+				for iNdEx < postIndex {
+					var v int64
+					for shift := uint(0); ; shift += 7 {
+						if shift >= 64 {
+							return protohelpers.ErrIntOverflow
+						}
+						if iNdEx >= l {
+							return io.ErrUnexpectedEOF
+						}
+						b := dAtA[iNdEx]
+						iNdEx++
+						v |= int64(b&0x7F) << shift
+						if b < 0x80 {
+							break
+						}
+					}
+					m.MovePauses = append(m.MovePauses, v)
+				}
+			} else {
+				return fmt.Errorf("proto: wrong wireType = %d for field MovePauses", wireType)
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3762,11 +3926,70 @@ func (m *QuotaFlags) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CheckedIndex", wireType)
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
 			}
-			m.CheckedIndex = 0
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *RefusedGrowth) UnmarshalVT(dAtA []byte) error {
+	return m.unmarshalVTDepth(dAtA, protohelpers.DefaultRecursionLimit)
+}
+
+func (m *RefusedGrowth) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
+	dEpTh--
+	if dEpTh < 0 {
+		return protohelpers.ErrRecursionDepth
+	}
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: RefusedGrowth: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: RefusedGrowth: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Directory", wireType)
+			}
+			m.Directory = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3776,7 +3999,26 @@ func (m *QuotaFlags) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.CheckedIndex |= uint64(b&0x7F) << shift
+				m.Directory |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Bytes", wireType)
+			}
+			m.Bytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Bytes |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -35,6 +35,11 @@ func (x *Executor) IsDirect(mutation *pb.Mutation) bool {
 	return isLocal && !x.isContended(mutation)
 }
 
+// IsRepeated reports whether an earlier request of session has left a ticket, which only Submit takes over.
+func (x *Executor) IsRepeated(session *pb.Session) bool {
+	return x.queues.isRetained(getMutationID(session))
+}
+
 // ObserveOutcome lets IsDirect learn from a command that it had predicted to be local.
 func (x *Executor) ObserveOutcome(outcome *partition.Outcome) {
 	if outcome.Disposition == partition.NeedsTransaction {

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
@@ -60,8 +61,10 @@ type Replica interface {
 	// GetApplySignal returns a channel that is closed when the next entry has applied.
 	GetApplySignal() <-chan struct{}
 	WaitReadBarrier(ctx context.Context) error
-	// StartQuotaWork starts the audits and checks that mutations have demanded. It returns a channel that is closed when the next
-	// one ends, or nil if none is demanded.
+	// DecideQuota decides by the audits and checks that have started since its first call with wait, and starts those that it lacks.
+	DecideQuota(wait *partition.QuotaWait) namespace.Decision
+	// StartQuotaWork starts the audits that mutations of version 3 have demanded. It returns a channel that is closed when the next
+	// audit or check ends, or nil if none is running.
 	StartQuotaWork() <-chan struct{}
 	// Commit proposes commands in order, waits until they have applied or failed, and returns the outcome of the last.
 	Commit(commands ...*pb.PartitionCommand) (partition.Outcome, error)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
+	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
@@ -184,6 +185,10 @@ func (r *testReplica) GetServingTerm() uint64 {
 	r.stateMutex.RLock()
 	defer r.stateMutex.RUnlock()
 	return r.entry.Term
+}
+
+func (r *testReplica) DecideQuota(*partition.QuotaWait) namespace.Decision {
+	return namespace.Decision{}
 }
 
 func (r *testReplica) StartQuotaWork() <-chan struct{} { return nil }

@@ -78,7 +78,7 @@ func (x *Executor) Finish(mutation *Mutation, outcome *partition.Outcome) (isFin
 		x.Submit(mutation)
 	} else {
 		p := x.newPlan(mutation)
-		p.isLocal = true
+		p.isLocal, p.quotaWait = true, outcome.QuotaWait
 		p.changedKeys.addOutcome(outcome)
 		x.runAlone(p, err)
 	}
@@ -110,7 +110,7 @@ func (x *Executor) runAlone(p *plan, cause error) {
 	p.ticket.deadline = time.Now().Add(x.getWaitTimeout()) // It covers the client's backoff, so the next request follows at once.
 	p.priority = p.ticket.priority
 	p.ticket.arrivalIndex = cmp.Or(p.ticket.arrivalIndex, p.Command.Mutation.ArrivalIndex)
-	p.Command.Mutation.ArrivalIndex = p.ticket.arrivalIndex
+	p.Command.Mutation.ArrivalIndex, p.quotaWait = p.ticket.arrivalIndex, cmp.Or(p.ticket.quotaWait, p.quotaWait)
 	if isConflict(cause) || !p.isLocal && x.isContended(p.Command.Mutation) {
 		p.prefetched = prefetchedReads{} // The older mutation changes them.
 		x.claimKeys(p)
@@ -127,6 +127,7 @@ func (x *Executor) runAlone(p *plan, cause error) {
 			isRetried, p.ticket.id, p.ticket.arrivalIndex = true, getLinkID(&p.Command), 0
 			x.queues.claim(p.ticket, nil, false)
 		}
+		p.ticket.quotaWait = p.quotaWait
 		p.ticket.retention = 2 * x.estimateDuration() // The next request may wait for an intent on its path.
 		if x.queues.returnTicket(p.ticket, isRetried); err != nil {
 			x.failJobs(err, p)
@@ -191,7 +192,7 @@ func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome,
 			return outcome, err
 		case errors.Is(err, errRefused) || errors.Is(err, errNeedsRevocation):
 			continue
-		case errors.Is(err, errLocked) && p.ticket.arrivalIndex != 0 && x.waitForQuotaWork(ctx):
+		case errors.Is(err, errLocked) && (p.ticket.arrivalIndex != 0 || p.quotaWait != nil) && x.waitForQuotaWork(ctx):
 			continue
 		case errors.Is(err, errLocked) && lockCount < maxImmediateRetries:
 			lockCount++
@@ -212,7 +213,7 @@ func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome,
 	}
 }
 
-// waitForQuotaWork reports false if no mutation of the partition waits for an audit or a check.
+// waitForQuotaWork reports false if the partition has no audit or check.
 func (x *Executor) waitForQuotaWork(ctx context.Context) bool {
 	ended := x.replica.StartQuotaWork()
 	if ended != nil {
@@ -221,8 +222,26 @@ func (x *Executor) waitForQuotaWork(ctx context.Context) bool {
 	return ended != nil
 }
 
+// awaitsQuota reports whether p.quotaWait is still undecided. It attaches a refusal to the command.
+func (x *Executor) awaitsQuota(p *plan) bool {
+	if wait := p.quotaWait; wait != nil && p.Command.Mutation.Kind != pb.MutationKind_MUTATION_KIND_CANCEL {
+		decision := x.replica.DecideQuota(wait)
+		if decision.IsPending() {
+			return true
+		}
+		if decision.IsRefused {
+			p.Command.RefusedGrowth = &pb.RefusedGrowth{Directory: wait.Directory, Bytes: wait.Growth.Bytes}
+		}
+	}
+	p.quotaWait = nil
+	return false
+}
+
 // attempt plans a mutation, and commits it locally or as the first member of a transaction.
 func (x *Executor) attempt(ctx context.Context, p *plan) (outcome partition.Outcome, err error) {
+	if x.awaitsQuota(p) {
+		return outcome, errLocked
+	}
 	txn, wasLocal := x.newTransaction(), p.isLocal
 	defer txn.revocation.end()
 	p.time = txn.time
@@ -243,6 +262,7 @@ func (x *Executor) attempt(ctx context.Context, p *plan) (outcome partition.Outc
 	if p.isLocal {
 		command.ExceedSizeLimit = p.placement.ExceedSizeLimit
 		outcome, err = txn.revocation.commit(x, command)
+		p.quotaWait = outcome.QuotaWait
 		p.changedKeys.addOutcome(&outcome)
 	} else {
 		combined := txn.combineWaiters()

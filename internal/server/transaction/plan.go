@@ -45,6 +45,8 @@ type plan struct {
 	hasRemoteTurn bool
 	// claimedPartitions have a claim of the mutation that no prepare has taken over.
 	claimedPartitions []uint64
+	// quotaWait is set if the last plan or proposal has met a quota that only the leader can decide.
+	quotaWait *partition.QuotaWait
 }
 
 // share is the part of a transaction in one other partition.
@@ -85,7 +87,7 @@ func (x *Executor) buildPlan(ctx context.Context, p *plan) error {
 	}
 	p.changedKeys = changedKeys{}
 	p.planner.PlanEntryChange(view, partition.NewOperation(command, p.time))
-	switch p.remoteReads = view.remoteReads; {
+	switch p.remoteReads, p.quotaWait = view.remoteReads, view.quotaWait; {
 	case errors.Is(view.err, errTooManyAncestors):
 		p.planner.Steps, p.planner.Result = nil, namespace.Result{Errno: syscall.ENAMETOOLONG}
 		return nil

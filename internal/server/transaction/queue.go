@@ -98,6 +98,8 @@ type retainedState struct {
 	hasTurn, hasOvertaken bool
 	// hasClaimedRemotely is set for a mutation that has met contention at a participant.
 	hasClaimedRemotely bool
+	// quotaWait is plan.quotaWait.
+	quotaWait *partition.QuotaWait
 }
 
 type queue struct {

@@ -48,6 +48,8 @@ type recordingView struct {
 	laterInodes map[uint64]*recordedInode
 	// err is the first failure, after which the plan is void.
 	err error
+	// quotaWait is set if a quota is the reason for err.
+	quotaWait *partition.QuotaWait
 }
 
 type recordedInode struct {
@@ -205,7 +207,10 @@ func (v *recordingView) GetTrashedSize(number uint64) (size uint64) {
 }
 
 func (v *recordingView) CheckQuotas(directory uint64, growth namespace.Growth) (errno syscall.Errno) {
-	v.readLocal(func(view *partition.View) { errno = view.CheckQuotas(directory, growth) })
+	v.readLocal(func(view *partition.View) {
+		errno = view.CheckQuotas(directory, growth)
+		v.quotaWait = view.QuotaWait
+	})
 	return errno
 }
 
