@@ -72,6 +72,13 @@ func (s *FileSystem) TakeAllLosses() error {
 	return err
 }
 
+// GetLoss returns the error that the next [File.Sync] would report for the commits that have ended. It counts as no report.
+func (f *File) GetLoss() error {
+	f.state.mutex.Lock()
+	defer f.state.mutex.Unlock()
+	return wrapError("commit", f.name, f.syncError)
+}
+
 // reportLoss logs and counts a commit that has lost writes, and gives their Files the error. It requires mutex.
 func (s *inodeState) reportLoss(cause error) {
 	err := fmt.Errorf("buffered writes were lost: %w", cause)

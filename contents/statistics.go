@@ -12,6 +12,8 @@ type Statistics struct {
 	CompactionCount, CompactedBytes uint64
 	// CommitCount counts the other changes that have applied, and FailedCommitCount the commits that have lost writes.
 	CommitCount, FailedCommitCount uint64
+	// TurnWaitCount counts the answers in which a commit has found another client's commit or turn, and has gone on waiting for its own.
+	TurnWaitCount uint64
 	// StorageErrorCount counts the failed attempts of uploads, and the reads that have failed because of an object.
 	StorageErrorCount uint64
 	// StorageError is the error of the last upload or read of an object, or nil.
@@ -23,7 +25,7 @@ type Statistics struct {
 }
 
 type counters struct {
-	readBytes, writtenBytes, uploads, uploadedBytes, compactions, compactedBytes, commits, failedCommits, storageErrors atomic.Uint64
+	readBytes, writtenBytes, uploads, uploadedBytes, compactions, compactedBytes, commits, failedCommits, turnWaits, storageErrors atomic.Uint64
 
 	bufferedBytes                 atomic.Int64
 	storageError, lastCommitError atomic.Pointer[error]
@@ -45,6 +47,7 @@ func (s *FileSystem) Statistics() Statistics {
 		ReadBytes: c.readBytes.Load(), WrittenBytes: c.writtenBytes.Load(), UploadCount: c.uploads.Load(), UploadedBytes: c.uploadedBytes.Load(),
 		CompactionCount: c.compactions.Load(), CompactedBytes: c.compactedBytes.Load(), CommitCount: c.commits.Load(),
 		FailedCommitCount: c.failedCommits.Load(), StorageErrorCount: c.storageErrors.Load(), BufferedBytes: c.bufferedBytes.Load(),
+		TurnWaitCount: c.turnWaits.Load(),
 	}
 	if err := c.storageError.Load(); err != nil {
 		statistics.StorageError = *err

@@ -93,6 +93,7 @@ func (c *commit) recordProgress() {
 	defer c.mutex.Unlock()
 	if !c.lacksTurns {
 		c.progressedAt = time.Now()
+		c.fileSystem.counters.turnWaits.Add(1)
 	}
 }
 

@@ -266,9 +266,9 @@ func (f *fileSystem) clearLock(ctx context.Context, file *openFile, request lock
 	}); err != nil {
 		return err
 	}
-	// The next holder will not see writes that the commit has lost.
-	if w, found := f.writers.get(request.handle); found && !file.isDirty() {
-		return cmp.Or(unlockError, f.commitWriter(ctx, w, w.Sync))
+	// The next holder will not see writes that the commit has lost. Programs ignore this result, so the loss stays for takeLoss.
+	if w, found := f.writers.get(request.handle); found {
+		return cmp.Or(unlockError, w.recordResult(w.GetLoss()))
 	}
 	return unlockError
 }

@@ -30,7 +30,6 @@ type monitoredStore struct {
 	*storage.Store
 	// writable is set by enableWrites.
 	writable    atomic.Pointer[storage.Store]
-	storedCount atomic.Uint64
 	activeCount atomic.Int64
 	// failedUpload is nil if the last upload has succeeded.
 	failedUpload atomic.Pointer[failedUpload]
@@ -73,7 +72,6 @@ func (s *monitoredStore) PutObject(ctx context.Context, key string, parts ...[]b
 	defer s.activeCount.Add(-1)
 	err := s.getLatest().PutObject(ctx, key, parts...)
 	if err == nil {
-		s.storedCount.Add(1)
 		s.failedUpload.Store(nil)
 	} else if ctx.Err() == nil {
 		failed := failedUpload{err, time.Now(), time.Now()}

@@ -60,7 +60,8 @@ func (f *fileSystem) closeFiles(abort func()) error {
 	}()
 	countProgress := func() (count uint64, isUploading bool) {
 		if f.store != nil {
-			isUploading, count = f.store.isUploading(), f.store.storedCount.Load()
+			statistics := f.contents.Statistics()
+			isUploading, count = f.store.isUploading(), statistics.UploadCount+statistics.CommitCount+statistics.TurnWaitCount
 		}
 		return count + closedCount.Load(), isUploading
 	}

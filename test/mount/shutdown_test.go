@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -82,6 +83,29 @@ func TestTerminationWaitsForSlowUpload(t *testing.T) {
 	time.AfterFunc(7*time.Second, blocked.resume) // It exceeds both waits of the mount.
 	require.Zero(t, m.Stop(syscall.SIGTERM))
 	requireText(t, "pixels", observer.Path("frame"))
+}
+
+func TestTerminationWaitsForASeriesOfSlowCommits(t *testing.T) {
+	skipUnlessRoot(t)
+	harness.SkipWithoutNamespace(t, "--net")
+	f := startFixture(t)
+	var addresses []string
+	for _, node := range f.Nodes() {
+		addresses = append(addresses, node.Address)
+	}
+	var m *harness.Mount
+	link, observer := startLink(t, addresses, nil), f.mount()
+	link.runInside(func() { m = f.mount() })
+	file := openFile(t, m.Path("frame"), os.O_CREATE|os.O_WRONLY)
+	writeAt(t, file, "p", 0)
+	link.delay.Store(int64(400 * time.Millisecond))
+	// Its 15 objects are uploaded at once, and committed one at a time, which exceeds both waits of the mount.
+	text := strings.Repeat("pixels..", 15<<20)
+	writeAt(t, file, text, 0)
+	require.Zero(t, m.Stop(syscall.SIGTERM))
+	stored, err := os.ReadFile(observer.Path("frame"))
+	require.NoError(t, err)
+	require.True(t, string(stored) == text, "%d of %d bytes", len(stored), len(text))
 }
 
 // terminateJob sends SIGTERM to a job whose commit waits, and whose handler exits with exitCode. It calls check before

@@ -28,13 +28,19 @@ func TestCallThatConfirmsALostWriteFails(t *testing.T) {
 			return unix.Renameat2(unix.AT_FDCWD, m.Path("scene"), unix.AT_FDCWD, path, unix.RENAME_EXCHANGE)
 		},
 	} {
-		for _, isClosed := range []bool{false, true} {
+		for _, state := range []string{"open", "closed", "unlocked"} {
 			file := openFile(t, m.Path("new"), os.O_CREATE|os.O_WRONLY|os.O_TRUNC)
-			writeAt(t, file, strings.Repeat("x", 100_000), 0)
-			if isClosed {
-				require.ErrorIs(t, file.Close(), unix.ENOSPC)
+			if state == "unlocked" {
+				require.NoError(t, unix.Flock(int(file.Fd()), unix.LOCK_EX))
 			}
-			assert.ErrorIs(t, confirm(file.Name()), unix.ENOSPC, "%s, closed: %v", name, isClosed)
+			writeAt(t, file, strings.Repeat("x", 100_000), 0)
+			switch state {
+			case "closed":
+				require.ErrorIs(t, file.Close(), unix.ENOSPC)
+			case "unlocked":
+				require.ErrorIs(t, unix.Flock(int(file.Fd()), unix.LOCK_UN), unix.ENOSPC)
+			}
+			assert.ErrorIs(t, confirm(file.Name()), unix.ENOSPC, "%s, %s", name, state)
 			requireText(t, "old", m.Path("scene"))
 			require.NoError(t, syncPath(m.Directory), "a loss is reported once")
 			require.Error(t, file.Close())
