@@ -63,7 +63,7 @@ func (s *Store) inspectStore(ctx context.Context) (i inspection, err error) {
 		return i, nil
 	}
 	return i, fmt.Errorf("data directory %q %w file system %q: %s. If this directory is the right one, and no other "+
-		"file system needs it, repeat this command once with --adopt-data-dir %s", s.config.DataDirectory, ErrRefused, s.fileSystem.Name(), conflict, token)
+		"file system needs it, run mount, gc, fs upgrade-contents or a sync into it once with --adopt-data-dir %s", s.config.DataDirectory, ErrRefused, s.fileSystem.Name(), conflict, token)
 }
 
 // findConflict returns the reason why the file system must not use the directory, or an empty string.

@@ -14,7 +14,7 @@ import (
 )
 
 func findAdoptionToken(t *testing.T, refusal string) string {
-	match := regexp.MustCompile(`--adopt-data-dir ([0-9a-f-]+)`).FindStringSubmatch(refusal)
+	match := regexp.MustCompile(`run mount, gc, .* once with --adopt-data-dir ([0-9a-f-]+)`).FindStringSubmatch(refusal)
 	require.NotNil(t, match, refusal)
 	return match[1]
 }
