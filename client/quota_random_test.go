@@ -2,7 +2,9 @@ package client_test
 
 import (
 	"errors"
+	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"path"
 	"slices"
@@ -13,9 +15,15 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
+)
+
+var (
+	firstQuotaSeed = flag.Uint64("first-quota-seed", 0, "first seed of TestQuotaWithRandomChangesLoadsAndFailovers")
+	quotaSeedCount = flag.Uint64("quota-seed-count", 3, "count of its seeds")
 )
 
 // randomQuota is that of /show in TestQuotaWithRandomChangesLoadsAndFailovers.
@@ -140,6 +148,29 @@ func (w *quotaWorkload) changeOnce() {
 	w.walk()
 }
 
+// recountBesideRenames moves all files at once, each for its own duration, while the partitions scan their dentries.
+func (w *quotaWorkload) recountBesideRenames() {
+	var calls errgroup.Group
+	for _, name := range slices.Sorted(maps.Keys(w.files)) {
+		names := []string{name}
+		for range w.random.IntN(40) {
+			names = append(names, w.chooseNewName())
+		}
+		calls.Go(func() (err error) {
+			for index := 1; index < len(names) && err == nil; index++ {
+				err = w.user.Rename(w.ctx, names[index-1], names[index])
+			}
+			return err
+		})
+	}
+	for range 3 {
+		require.NoError(w.t, w.user.RecountUsage(w.ctx))
+		time.Sleep(100 * time.Millisecond)
+	}
+	require.NoError(w.t, calls.Wait())
+	w.walk()
+}
+
 // requireEnforcement needs settled totals. The quota's directory is exact, and another learns of the limit in 2 s per partition.
 func (w *quotaWorkload) requireEnforcement() {
 	usage, err := w.user.GetUsage(w.ctx, "show")
@@ -165,7 +196,7 @@ func (w *quotaWorkload) requireEnforcement() {
 }
 
 func TestQuotaWithRandomChangesLoadsAndFailovers(t *testing.T) {
-	for seed := range uint64(3) {
+	for seed := *firstQuotaSeed; seed < *firstQuotaSeed+*quotaSeedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			runWithCluster(t, testcluster.Config{Seed: seed}, client.FileSystemOptions{OpenPartitions: 4}, func(t *testing.T, f *fixture) {
 				w := &quotaWorkload{fixture: f, user: f.open(client.Config{}), random: rand.New(rand.NewPCG(seed, 0)), removedSizes: map[string]uint64{}}
@@ -200,6 +231,9 @@ func TestQuotaWithRandomChangesLoadsAndFailovers(t *testing.T) {
 					time.Sleep(usageDelay)
 					f.requireUsageEqualsWalk(w.user)
 					w.requireEnforcement()
+					w.recountBesideRenames()
+					time.Sleep(usageDelay)
+					f.requireUsageEqualsWalk(w.user)
 				}
 				f.RequireConsistent()
 			})

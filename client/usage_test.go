@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
@@ -92,6 +93,54 @@ func TestUsageEqualsAWalkAfterChangesAndFailovers(t *testing.T) {
 				time.Sleep(usageDelay)
 				f.requireUsageEqualsWalk(u)
 				f.RequireConsistent()
+			})
+		})
+	}
+}
+
+// A claim is read in the directory's partition, and applied later in the inode's.
+func TestRecountBesideRenamesChargesNoFormerDirectory(t *testing.T) {
+	const directoryCount, fileCount = 6, 24
+	for _, linkCount := range []int{1, 2, 3} {
+		t.Run(fmt.Sprint("linkCount=", linkCount), func(t *testing.T) {
+			runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 4}, func(t *testing.T, f *fixture) {
+				u, names := f.open(client.Config{}), make([]string, fileCount*linkCount)
+				for index := range directoryCount {
+					f.createRemoteDirectory(u, fmt.Sprint(index))
+				}
+				for index := range names {
+					if names[index] = fmt.Sprint(index%5, "/", index); index < fileCount {
+						f.createSized(u, names[index], 1<<index)
+					} else {
+						f.check(u.Link(f.ctx, names[index%fileCount], names[index]))
+					}
+				}
+				f.Network.SetDelay(time.Millisecond, 10*time.Millisecond)
+				var movers errgroup.Group
+				for index := range names {
+					// The movers end in turn, since a later rename can correct a wrong charge.
+					random, deadline := rand.New(rand.NewPCG(uint64(index), 0)), time.Now().Add(time.Duration(1+index%fileCount)*100*time.Millisecond)
+					movers.Go(func() (err error) {
+						for ; err == nil && time.Now().Before(deadline); time.Sleep(time.Duration(random.IntN(100)) * time.Millisecond) {
+							former := names[index]
+							names[index] = fmt.Sprint(random.IntN(directoryCount), "/", index)
+							err = u.Rename(f.ctx, former, names[index])
+						}
+						return err
+					})
+				}
+				for range 12 {
+					require.NoError(t, u.RecountUsage(f.ctx))
+					time.Sleep(50 * time.Millisecond)
+				}
+				require.NoError(t, movers.Wait())
+				for ; len(names) > 0; names = names[fileCount:] {
+					time.Sleep(usageDelay)
+					f.requireUsageEqualsWalk(u)
+					for _, name := range names[:fileCount] {
+						require.NoError(t, u.Unlink(f.ctx, name))
+					}
+				}
 			})
 		})
 	}

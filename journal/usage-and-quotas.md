@@ -70,6 +70,18 @@ it, reports included, stops at 2^64 - 1.
 
 A total can be too high for some seconds, so a quota [confirms it](bugs/moved-file-counts-twice.md) before it refuses.
 
+## Claims beside renames
+
+A scan reads a dentry in one partition, and claims its inode later in another. [A rename or an unlink can come in between](bugs/recount-charges-former-directory.md).
+
+| Option | Result |
+|---|---|
+| List the page again after its claims, and withdraw those that are gone | Not built. It misses a file that has moved away and back, and the withdrawal has the same race. |
+| Stamp each charge with its last rename | Not built. Every renamed frame would pay four bytes. |
+| Compare the change time | Not built. A file that is being written would never be claimed. |
+| The condition of calls by path, on every claim | Not built. Each page would take two commits, and would overflow the table of watched names. |
+| That condition, only on a claim that contradicts the tables | Chosen. A recount of right tables and the first name of a loaded file need no second request. |
+
 ## What `fsck` checks
 
 At first it checked only that each total is the sum of its charges and stored reports, since a cut has reports in flight. But a report in flight always has a change row at its sender. So it now

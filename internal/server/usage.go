@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,8 @@ const (
 	// usagePageLength bounds the directories, and the dentries of a scan, that one round handles.
 	usagePageLength      = 4096
 	usageCallConcurrency = 16
+	// maxClaimAttempts bounds the requests for a disputed claim in one round. The next round repeats its page.
+	maxClaimAttempts = 8
 )
 
 // usageReporter is the leader's state of the reports of usage. A failover loses it, which only repeats reports.
@@ -162,10 +165,11 @@ type usageCall struct {
 	request          *pb.UsageRequest
 	reports, queries []namespace.DueReport
 	// flags, and each of byteLimits and movePauses unless it is empty, are parallel to reports and then queries.
-	flags      []uint32
-	byteLimits []uint64
-	movePauses []int64
-	isAnswered bool
+	flags          []uint32
+	byteLimits     []uint64
+	movePauses     []int64
+	disputedClaims []*pb.UsageClaim
+	isAnswered     bool
 }
 
 func (r *usageRound) listWork() (work namespace.UsageWork, hasScan bool) {
@@ -216,7 +220,7 @@ func (r *usageRound) run(ctx context.Context) (isComplete bool) {
 			isComplete, isAnswered = isComplete && !r.needsRecipient(key.partitionID), false
 		}
 	}
-	if scanPage != nil && isAnswered {
+	if scanPage != nil && isAnswered && r.repeatDisputedClaims(ctx, scanPage) {
 		u.settlement.ScanStart, u.settlement.NextScan, u.settlement.Claims = scanPage.ScanStart, scanPage.NextScan, scanPage.Claims
 	}
 	u.hasMore = work.Next != 0 || u.settlement.ScanStart != nil
@@ -226,7 +230,31 @@ func (r *usageRound) run(ctx context.Context) (isComplete bool) {
 	return isComplete
 }
 
-// buildCalls leaves only the local claims in scanPage.
+// repeatDisputedClaims reports whether each disputed claim of the round's calls has been applied, or its dentry has gone.
+func (r *usageRound) repeatDisputedClaims(ctx context.Context, scanPage *pb.UsageSettlement) bool {
+	for attemptCount := 1; ; attemptCount++ {
+		var disputed []*pb.UsageClaim
+		for _, call := range r.calls {
+			if !call.isAnswered {
+				return false
+			}
+			disputed = append(disputed, call.disputedClaims...)
+		}
+		if len(disputed) == 0 {
+			return true
+		}
+		if attemptCount == maxClaimAttempts || r.WaitReadBarrier(ctx) != nil {
+			return false
+		}
+		repeated := new(pb.UsageSettlement)
+		r.Inspect(func(state *partition.Partition) { repeated.Claims = state.RepeatClaims(scanPage, disputed) })
+		clear(r.calls)
+		r.buildCalls(namespace.UsageWork{}, repeated)
+		r.sendCalls(ctx)
+	}
+}
+
+// buildCalls leaves only the local claims in scanPage. From version 4 on they are a request too, since they can be disputed.
 func (r *usageRound) buildCalls(work namespace.UsageWork, scanPage *pb.UsageSettlement) {
 	getCall := func(number uint64, isUrgent bool) *usageCall {
 		key := usageCallKey{r.fileSystem.FindOwner(number), isUrgent}
@@ -245,7 +273,7 @@ func (r *usageRound) buildCalls(work namespace.UsageWork, scanPage *pb.UsageSett
 	}
 	if scanPage != nil {
 		scanPage.Claims = slices.DeleteFunc(scanPage.Claims, func(claim *pb.UsageClaim) bool {
-			if r.owned.Contains(claim.Inode) {
+			if r.owned.Contains(claim.Inode) && r.server.node.GetClusterVersion() < schema.Version4 {
 				return false
 			}
 			request := getCall(claim.Inode, false).request
@@ -296,7 +324,7 @@ func (r *usageRound) sendCalls(ctx context.Context) {
 			defer cancel()
 			response, err := r.fileSystem.Call(ctx, partitionID, &pb.TransactionRequest{Usage: call.request})
 			call.flags, call.byteLimits = response.GetQuotaFlags(), response.GetUsageReply().GetByteLimits()
-			call.movePauses = response.GetUsageReply().GetMovePauses()
+			call.movePauses, call.disputedClaims = response.GetUsageReply().GetMovePauses(), response.GetUsageReply().GetDisputedClaims()
 			call.isAnswered = err == nil && response.Status == pb.Status_STATUS_OK && len(call.flags) == len(call.reports)+len(call.queries)
 			if response.GetStatus() == pb.Status_STATUS_REDIRECT {
 				isRouteStale.Store(true)
@@ -376,6 +404,7 @@ func (e *exchange) serveUsage(ctx context.Context) error {
 		return r.adoptByteLimits(request.ByteLimits)
 	}
 	var disposition partition.Disposition
+	var disputedClaims []*pb.UsageClaim
 	r.Inspect(func(state *partition.Partition) { disposition = state.CheckUsageRequest(request) })
 	if r.GetServingTerm() == 0 {
 		disposition = partition.NotServing
@@ -385,7 +414,7 @@ func (e *exchange) serveUsage(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		disposition = outcome.Disposition
+		disposition, disputedClaims = outcome.Disposition, outcome.DisputedClaims
 	}
 	if e.setDisposition(disposition); disposition != partition.Done {
 		return nil
@@ -401,6 +430,10 @@ func (e *exchange) serveUsage(ctx context.Context) error {
 		directories = append(directories, report.Directory)
 	}
 	e.response.QuotaFlags, e.response.UsageReply = r.findQuotaFlags(ctx, request.Sender, append(directories, request.Queries...))
+	if len(disputedClaims) > 0 {
+		e.response.UsageReply = cmp.Or(e.response.UsageReply, new(pb.UsageReply))
+		e.response.UsageReply.DisputedClaims = disputedClaims
+	}
 	if len(request.Reports)+len(request.Claims)+len(request.Queries) == 0 {
 		r.usage.notices.record(e.server.clock.Now())
 	}

@@ -14,8 +14,8 @@ import (
 //	tableCharges:    number -> varint: number - directory | uvarint, unless zero: the charge epoch, or guessedEpoch
 //	tableExtraLinks: number, directory -> uvarint: its further names there | uvarint, unless zero: the latest charge epoch with one
 //
-// An inode from before version 3 or from a dump has no row until the scan of usagescan.go has claimed it. A claim may be older
-// than a rename, so it replaces only a charge of an earlier epoch, which no rename since the start of the recount has written.
+// An inode from before version 3 or from a dump has no row until the scan of usagescan.go has claimed it. A claim replaces
+// only a charge of an earlier epoch. It may be older than a rename, so one that contradicts these tables has to prove that it is not.
 
 // guessedEpoch marks the charge of an inode whose remaining names no claim has told.
 const guessedEpoch = math.MaxUint32
@@ -120,6 +120,11 @@ func (t *Tables) chargeRelink(step *pb.Step, attributes *inode.Attributes) {
 		// A scan misses a name that moves behind its position.
 		t.applyClaim(&pb.UsageClaim{Inode: number, Directory: step.NewParent})
 		return
+	case former == 0 && step.NewParent == 0 && step.FormerParent != 0 && t.version >= pb.CommandVersion_COMMAND_VERSION_4:
+		// The first claim of an inode needs no proof, but it may now be that of the removed name. The root is above every name.
+		t.moveCharge(number, attributes.Size, 0, inode.Root)
+		t.putCharge(number, inode.Root, guessedEpoch)
+		return
 	default:
 		if step.NewParent != 0 {
 			t.addExtraLinks(number, step.NewParent, 1)
@@ -188,7 +193,40 @@ func (t *Tables) takeExtraLink(number uint64) (directory uint64) {
 	return directory
 }
 
-// applyClaim may be repeated, and may follow a change of the claim's dentry.
+// IsClaimNew reports whether claim would give its inode a name that the tables lack, and whether they know another.
+func (t *Tables) IsClaimNew(claim *pb.UsageClaim) (isNew, isCharged bool) {
+	attributes, _ := t.GetInode(claim.Inode)
+	charged := t.getCharge(claim.Inode)
+	if attributes.LinkCount == 0 || attributes.IsDirectory() || charged == 0 {
+		return attributes.LinkCount > 0 && !attributes.IsDirectory(), false
+	}
+	knownCount, _ := t.getExtraLinks(claim.Inode, claim.Directory)
+	if charged == claim.Directory {
+		knownCount++
+	}
+	if !t.isChargeConfirmed(claim.Inode) {
+		return knownCount == 0, true
+	}
+	return isNameUnknown(claim, attributes.LinkCount, knownCount), true
+}
+
+func isNameUnknown(claim *pb.UsageClaim, linkCount uint32, knownCount uint64) bool {
+	return linkCount > 1 && knownCount <= uint64(min(claim.EarlierNameCount, linkCount-1))
+}
+
+// ApplyClaims returns the claims for which isDisputed is true, instead of applying them.
+func (t *Tables) ApplyClaims(claims []*pb.UsageClaim, isDisputed func(*pb.UsageClaim) bool) (disputed []*pb.UsageClaim) {
+	for _, claim := range claims {
+		if isDisputed(claim) {
+			disputed = append(disputed, claim)
+		} else {
+			t.applyClaim(claim)
+		}
+	}
+	return disputed
+}
+
+// applyClaim may be repeated.
 func (t *Tables) applyClaim(claim *pb.UsageClaim) {
 	attributes, _ := t.GetInode(claim.Inode)
 	charged := t.getCharge(claim.Inode)
@@ -213,7 +251,7 @@ func (t *Tables) applyClaim(claim *pb.UsageClaim) {
 		t.putCharge(claim.Inode, claim.Directory, t.contents.ChargeEpoch)
 		t.moveCharge(claim.Inode, attributes.Size, charged, claim.Directory)
 		t.markUsageChange(claim.Directory, 0, Usage{})
-	case attributes.LinkCount > 1 && knownCount <= uint64(min(claim.EarlierNameCount, attributes.LinkCount-1)):
+	case isNameUnknown(claim, attributes.LinkCount, knownCount):
 		t.addExtraLinks(claim.Inode, claim.Directory, 1)
 	default:
 		t.markUsageChange(charged, 0, Usage{}) // The scan follows a reset of the recipients.

@@ -64,3 +64,16 @@ func TestRecountPrefersAClaimedNameToALostOne(t *testing.T) {
 	tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_RELINK_INODE, Inode: number, LinkDelta: -1, FormerParent: work}, 1)
 	require.Equal(t, []Usage{{}, {10, 1}}, []Usage{tables.GetUsage(lost), tables.GetUsage(publish)})
 }
+
+// A loaded inode has no charge, and the claim that is on its way may be that of the name which it loses.
+func TestFirstClaimAfterAnUnlinkNeedsProof(t *testing.T) {
+	const number, removed, kept = 9, 7, 8
+	tables := newScannedTables(t)
+	file := inode.Attributes{Mode: syscall.S_IFREG, LinkCount: 2, Size: 10}
+	tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_CREATE_INODE, Inode: number, Attributes: file.Append(nil)}, 1)
+	tables.Apply(&pb.Step{Kind: pb.StepKind_STEP_KIND_RELINK_INODE, Inode: number, LinkDelta: -1, FormerParent: removed}, 1)
+	isNew, isCharged := tables.IsClaimNew(&pb.UsageClaim{Inode: number, Directory: removed})
+	require.True(t, isNew && isCharged)
+	tables.applyClaim(&pb.UsageClaim{Inode: number, Directory: kept})
+	require.Equal(t, []Usage{{}, {10, 1}}, []Usage{tables.GetUsage(inode.Root), tables.GetUsage(kept)})
+}

@@ -254,11 +254,8 @@ func (t *Tables) FindHighestOwnedAncestor(owned Range, directory uint64) uint64 
 	return directory
 }
 
-// ApplyUsageRequest applies the reports and the claims of another partition. The caller has checked that they are for this one.
+// ApplyUsageRequest applies the reports of another partition. The caller has checked that they are for this one.
 func (t *Tables) ApplyUsageRequest(owned Range, request *pb.UsageRequest) {
-	for _, claim := range request.Claims {
-		t.applyClaim(claim)
-	}
 	key := encodeNumber(request.Sender)
 	if highest, _ := binary.Uvarint(t.getValue(tableUsageSenders, key[:])); request.Sequence < highest {
 		return

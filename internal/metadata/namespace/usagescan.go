@@ -82,6 +82,31 @@ func (t *Tables) ListUsageClaims(limit int, counter *NameCounter) *pb.UsageSettl
 	return page
 }
 
+// RepeatClaims lists the dentries of page again for the inodes of disputed, whose observed indexes the result has. The claims
+// of an inode have none from a dentry on for which isLocked is true, since the inode's partition may be ahead of this one.
+func (t *Tables) RepeatClaims(page *pb.UsageSettlement, disputed []*pb.UsageClaim, isLocked func(directory uint64, name []byte) bool) (claims []*pb.UsageClaim) {
+	start, observedIndexes, nameCounts := page.ScanStart, map[uint64]uint64{}, map[[2]uint64]uint32{}
+	for _, claim := range disputed {
+		if observedIndexes[claim.Inode] = claim.ObservedIndex; claim.EarlierNameCount > 0 {
+			start = start[:min(len(start), numberSize)]
+		}
+	}
+	var cursor btree.Cursor
+	for cursor.Seek(t.trees[tableDentries], start); cursor.Valid() && (page.NextScan == nil || bytes.Compare(cursor.Key(), page.NextScan) < 0); cursor.Next() {
+		number, directory := inode.DecodeReference(cursor.Value()).Number, decodeNumber(cursor.Key())
+		if _, isDisputed := observedIndexes[number]; !isDisputed {
+			continue
+		}
+		if isLocked(directory, cursor.Key()[numberSize:]) {
+			observedIndexes[number] = 0
+		}
+		key := [2]uint64{directory, number}
+		claims = append(claims, &pb.UsageClaim{Inode: number, Directory: directory, EarlierNameCount: nameCounts[key], ObservedIndex: observedIndexes[number]})
+		nameCounts[key]++
+	}
+	return claims
+}
+
 func (t *Tables) advanceUsageScan(settlement *pb.UsageSettlement) {
 	for _, claim := range settlement.Claims {
 		t.applyClaim(claim)

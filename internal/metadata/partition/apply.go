@@ -74,6 +74,8 @@ type Outcome struct {
 	LeaseKeys   []*pb.LeaseKey
 	// EdgeGrants is parallel to the edges of a registration.
 	EdgeGrants []*pb.EdgeGrant
+	// DisputedClaims is pb.UsageReply.DisputedClaims.
+	DisputedClaims []*pb.UsageClaim
 }
 
 // Applier applies commands. It holds the buffers that make this free of allocations, so that an idle

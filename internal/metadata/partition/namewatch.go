@@ -11,6 +11,9 @@ import (
 // maxWatchedNames bounds a nameWatchTable. It is part of the log's semantics.
 const maxWatchedNames = 16384
 
+// anyNameHash stands for every name of an inode in the replicated table, from version 4 on.
+const anyNameHash = 0
+
 type nameWatchKey struct {
 	number   uint64
 	nameHash uint32
@@ -81,16 +84,20 @@ func (p *Partition) recordNameRemoval(step *pb.Step, index uint64) {
 	if p.mutationWatches.lastRemovalIndex != 0 {
 		p.mutationWatches.recordRemoval(step, index)
 	}
+	if p.version >= pb.CommandVersion_COMMAND_VERSION_4 {
+		deleteFromMap(&p.mutationWatches.removalIndexes, nameWatchKey{step.Inode, anyNameHash})
+	}
 }
 
 // checkMutationCondition reports whether the mutation may apply. The replicated table starts at the first condition in
 // the log, since a replica that ran release d5f92b9 has not recorded earlier removals.
 func (p *Partition) checkMutationCondition(entry Entry, mutation *pb.Mutation) bool {
-	if mutation.Condition == nil {
-		return true
-	}
+	return mutation.Condition == nil || p.checkCommandCondition(entry, mutation.Condition, mutation.Inode)
+}
+
+func (p *Partition) checkCommandCondition(entry Entry, condition *pb.NameCondition, number uint64) bool {
 	p.mutationWatches.lastRemovalIndex = cmp.Or(p.mutationWatches.lastRemovalIndex, entry.Index)
-	return p.isIndexApplied(mutation.Condition) && p.mutationWatches.checkCondition(mutation.Condition, mutation.Inode)
+	return p.isIndexApplied(condition) && p.mutationWatches.checkCondition(condition, number)
 }
 
 func (p *Partition) checkReadCondition(read *pb.Read) bool {

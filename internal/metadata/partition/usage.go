@@ -69,11 +69,30 @@ func (p *Partition) applyUsage(entry Entry, command *pb.PartitionCommand) Outcom
 	if command.UsageRequest == nil {
 		return Outcome{}
 	}
-	disposition := p.CheckUsageRequest(command.UsageRequest)
-	if disposition == Done {
-		p.tables.ApplyUsageRequest(p.GetRange(), command.UsageRequest)
+	if disposition := p.CheckUsageRequest(command.UsageRequest); disposition != Done {
+		return Outcome{Disposition: disposition}
 	}
-	return Outcome{Disposition: disposition}
+	disputed := p.tables.ApplyClaims(command.UsageRequest.Claims, func(claim *pb.UsageClaim) bool { return p.isClaimDisputed(entry, claim) })
+	for _, claim := range disputed {
+		claim.ObservedIndex = entry.Index
+	}
+	p.tables.ApplyUsageRequest(p.GetRange(), command.UsageRequest)
+	return Outcome{DisputedClaims: disputed}
+}
+
+// isClaimDisputed reports whether claim would record a name that the inode may have lost, or that an intent is going to record.
+func (p *Partition) isClaimDisputed(entry Entry, claim *pb.UsageClaim) bool {
+	if p.version < pb.CommandVersion_COMMAND_VERSION_4 {
+		return false
+	}
+	isNew, isCharged := p.tables.IsClaimNew(claim)
+	return isNew && (isCharged && !p.checkCommandCondition(entry, &pb.NameCondition{ObservedIndex: claim.ObservedIndex, NameHashes: []uint32{anyNameHash}}, claim.Inode) ||
+		p.locks.isHeld(claim.Inode, nil, lockInodeWrite))
+}
+
+// RepeatClaims is namespace.Tables.RepeatClaims with the locks of the intents.
+func (p *Partition) RepeatClaims(page *pb.UsageSettlement, disputed []*pb.UsageClaim) []*pb.UsageClaim {
+	return p.tables.RepeatClaims(page, disputed, func(directory uint64, name []byte) bool { return p.locks.isHeld(directory, name, lockDentryWrite) })
 }
 
 func (p *Partition) applyQuotaChange(operation namespace.Operation) Outcome {

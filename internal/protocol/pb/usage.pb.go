@@ -338,8 +338,10 @@ type UsageClaim struct {
 	Directory uint64                 `protobuf:"varint,2,opt,name=directory,proto3" json:"directory,omitempty"`
 	// The dentries of the directory for the inode that precede this one. Cluster version 4.
 	EarlierNameCount uint32 `protobuf:"varint,3,opt,name=earlier_name_count,json=earlierNameCount,proto3" json:"earlier_name_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Unless zero: an index that the inode's partition had applied before the dentry was read. Cluster version 4.
+	ObservedIndex uint64 `protobuf:"varint,4,opt,name=observed_index,json=observedIndex,proto3" json:"observed_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UsageClaim) Reset() {
@@ -389,6 +391,13 @@ func (x *UsageClaim) GetDirectory() uint64 {
 func (x *UsageClaim) GetEarlierNameCount() uint32 {
 	if x != nil {
 		return x.EarlierNameCount
+	}
+	return 0
+}
+
+func (x *UsageClaim) GetObservedIndex() uint64 {
+	if x != nil {
+		return x.ObservedIndex
 	}
 	return 0
 }
@@ -565,9 +574,11 @@ type UsageReply struct {
 	SourcePartitions  []uint64 `protobuf:"varint,7,rep,packed,name=source_partitions,json=sourcePartitions,proto3" json:"source_partitions,omitempty"`
 	IsIncomplete      bool     `protobuf:"varint,8,opt,name=is_incomplete,json=isIncomplete,proto3" json:"is_incomplete,omitempty"`
 	// Parallel to quota_flags, or empty: the nanoseconds for which no name should move within or out of the source.
-	MovePauses    []int64 `protobuf:"varint,9,rep,packed,name=move_pauses,json=movePauses,proto3" json:"move_pauses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MovePauses []int64 `protobuf:"varint,9,rep,packed,name=move_pauses,json=movePauses,proto3" json:"move_pauses,omitempty"`
+	// The claims that had no effect, since they may be older than a rename. Their observed_index is for the next attempt.
+	DisputedClaims []*UsageClaim `protobuf:"bytes,10,rep,name=disputed_claims,json=disputedClaims,proto3" json:"disputed_claims,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *UsageReply) Reset() {
@@ -659,6 +670,13 @@ func (x *UsageReply) GetIsIncomplete() bool {
 func (x *UsageReply) GetMovePauses() []int64 {
 	if x != nil {
 		return x.MovePauses
+	}
+	return nil
+}
+
+func (x *UsageReply) GetDisputedClaims() []*UsageClaim {
+	if x != nil {
+		return x.DisputedClaims
 	}
 	return nil
 }
@@ -1005,12 +1023,13 @@ const file_usage_proto_rawDesc = "" +
 	"\x0ereleased_bytes\x18\x05 \x01(\x04R\rreleasedBytes\x120\n" +
 	"\x14released_inode_count\x18\x06 \x01(\x04R\x12releasedInodeCount\x12\x16\n" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12%\n" +
-	"\x0epartition_mask\x18\b \x01(\x06R\rpartitionMask\"n\n" +
+	"\x0epartition_mask\x18\b \x01(\x06R\rpartitionMask\"\x95\x01\n" +
 	"\n" +
 	"UsageClaim\x12\x14\n" +
 	"\x05inode\x18\x01 \x01(\x04R\x05inode\x12\x1c\n" +
 	"\tdirectory\x18\x02 \x01(\x04R\tdirectory\x12,\n" +
-	"\x12earlier_name_count\x18\x03 \x01(\rR\x10earlierNameCount\"\xf6\x03\n" +
+	"\x12earlier_name_count\x18\x03 \x01(\rR\x10earlierNameCount\x12%\n" +
+	"\x0eobserved_index\x18\x04 \x01(\x04R\robservedIndex\"\xf6\x03\n" +
 	"\fUsageRequest\x12\x16\n" +
 	"\x06sender\x18\x01 \x01(\x04R\x06sender\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12.\n" +
@@ -1026,7 +1045,7 @@ const file_usage_proto_rawDesc = "" +
 	"\x0epartition_mask\x18\v \x01(\x06R\rpartitionMask\x12/\n" +
 	"\x13excluded_partitions\x18\f \x03(\x04R\x12excludedPartitions\x12-\n" +
 	"\x12traced_directories\x18\r \x03(\x04R\x11tracedDirectoriesJ\x04\b\n" +
-	"\x10\v\"\xef\x02\n" +
+	"\x10\v\"\xad\x03\n" +
 	"\n" +
 	"UsageReply\x12\x1f\n" +
 	"\vbyte_limits\x18\x01 \x03(\x04R\n" +
@@ -1039,7 +1058,9 @@ const file_usage_proto_rawDesc = "" +
 	"\x11source_partitions\x18\a \x03(\x04R\x10sourcePartitions\x12#\n" +
 	"\ris_incomplete\x18\b \x01(\bR\fisIncomplete\x12\x1f\n" +
 	"\vmove_pauses\x18\t \x03(\x03R\n" +
-	"movePauses\"\xa9\x01\n" +
+	"movePauses\x12<\n" +
+	"\x0fdisputed_claims\x18\n" +
+	" \x03(\v2\x13.rangefs.UsageClaimR\x0edisputedClaims\"\xa9\x01\n" +
 	"\vUsageChange\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12#\n" +
 	"\rformer_parent\x18\x02 \x01(\x04R\fformerParent\x12%\n" +
@@ -1110,15 +1131,16 @@ var file_usage_proto_depIdxs = []int32{
 	3, // 1: rangefs.UsageRequest.reports:type_name -> rangefs.UsageReport
 	4, // 2: rangefs.UsageRequest.claims:type_name -> rangefs.UsageClaim
 	8, // 3: rangefs.UsageRequest.byte_limits:type_name -> rangefs.QuotaFlags
-	7, // 4: rangefs.UsageSettlement.local_changes:type_name -> rangefs.UsageChange
-	7, // 5: rangefs.UsageSettlement.reported_changes:type_name -> rangefs.UsageChange
-	8, // 6: rangefs.UsageSettlement.quota_flags:type_name -> rangefs.QuotaFlags
-	4, // 7: rangefs.UsageSettlement.claims:type_name -> rangefs.UsageClaim
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	4, // 4: rangefs.UsageReply.disputed_claims:type_name -> rangefs.UsageClaim
+	7, // 5: rangefs.UsageSettlement.local_changes:type_name -> rangefs.UsageChange
+	7, // 6: rangefs.UsageSettlement.reported_changes:type_name -> rangefs.UsageChange
+	8, // 7: rangefs.UsageSettlement.quota_flags:type_name -> rangefs.QuotaFlags
+	4, // 8: rangefs.UsageSettlement.claims:type_name -> rangefs.UsageClaim
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_usage_proto_init() }

@@ -93,6 +93,7 @@ func (m *UsageClaim) CloneVT() *UsageClaim {
 	r.Inode = m.Inode
 	r.Directory = m.Directory
 	r.EarlierNameCount = m.EarlierNameCount
+	r.ObservedIndex = m.ObservedIndex
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -192,6 +193,13 @@ func (m *UsageReply) CloneVT() *UsageReply {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
 		r.MovePauses = tmpContainer
+	}
+	if rhs := m.DisputedClaims; rhs != nil {
+		tmpContainer := make([]*UsageClaim, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.DisputedClaims = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -450,6 +458,9 @@ func (this *UsageClaim) EqualVT(that *UsageClaim) bool {
 	if this.EarlierNameCount != that.EarlierNameCount {
 		return false
 	}
+	if this.ObservedIndex != that.ObservedIndex {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -630,6 +641,23 @@ func (this *UsageReply) EqualVT(that *UsageReply) bool {
 		vy := that.MovePauses[i]
 		if vx != vy {
 			return false
+		}
+	}
+	if len(this.DisputedClaims) != len(that.DisputedClaims) {
+		return false
+	}
+	for i, vx := range this.DisputedClaims {
+		vy := that.DisputedClaims[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &UsageClaim{}
+			}
+			if q == nil {
+				q = &UsageClaim{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1076,6 +1104,11 @@ func (m *UsageClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ObservedIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ObservedIndex))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.EarlierNameCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierNameCount))
 		i--
@@ -1303,6 +1336,18 @@ func (m *UsageReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DisputedClaims) > 0 {
+		for iNdEx := len(m.DisputedClaims) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.DisputedClaims[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
 	}
 	if len(m.MovePauses) > 0 {
 		var pksize2 int
@@ -1839,6 +1884,9 @@ func (m *UsageClaim) SizeVT() (n int) {
 	if m.EarlierNameCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierNameCount))
 	}
+	if m.ObservedIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObservedIndex))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1961,6 +2009,12 @@ func (m *UsageReply) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if len(m.DisputedClaims) > 0 {
+		for _, e := range m.DisputedClaims {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2696,6 +2750,25 @@ func (m *UsageClaim) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EarlierNameCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ObservedIndex", wireType)
+			}
+			m.ObservedIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ObservedIndex |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3675,6 +3748,40 @@ func (m *UsageReply) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field MovePauses", wireType)
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisputedClaims", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DisputedClaims = append(m.DisputedClaims, &UsageClaim{})
+			if err := m.DisputedClaims[len(m.DisputedClaims)-1].unmarshalVTDepth(dAtA[iNdEx:postIndex], dEpTh); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
