@@ -18,4 +18,4 @@ which must rise within a term, and the repair delays as after a failover.
 On the same cluster, `status` in a loop showed nothing but `healthy` around pauses of 1.2, 1.8, 3, 12 and 12 s. The two shortest kept the controller.
 A browser showed `stale` 3.3 to 4 s into a pause, and `healthy` 0.1 to 0.2 s after its end. These times are from a busy machine.
 
-Managers that reach each other and no server still report every server as down. They cannot tell that from an outage.
+Managers that reach each other and no server cannot tell that from an outage, so [`status` calls the state unknown](status-during-transitions.md#servers-that-only-the-managers-do-not-reach).

@@ -19,6 +19,18 @@ state and rate from that answer, and greys out the partitions.
 After a failover, the new leader has no count for a partition without a leader. Followers could report theirs, but not if all are down, so the
 dashboard, `status` and `fs list` say that the total may omit those partitions.
 
+## Servers that only the managers do not reach
+
+They keep serving, but count as down, and `status` named `partition recover` for their partitions.
+
+| Option | Verdict |
+|---|---|
+| Let the managers probe the servers | They use the same network as the heartbeats. |
+| Name no recovery without a live server | Chosen. It could not run then anyway. The one problem says that the state is unknown, also in the dashboard. |
+| Use the survey of the disks, which `status` already makes from the operator's machine | Chosen too. A partition with a server that answers it gets the advice to check the network. |
+
+The dashboard runs in a manager, so beside a partial cut it still names the recovery, for the case that the replicas are permanently lost.
+
 ## An idle client lost the cluster
 
 Clients learned of new managers only from responses. One that was idle while all managers and all servers were replaced knew no live address.

@@ -97,12 +97,13 @@ func confirmDisks(ctx context.Context, options *globalOptions, managers *admin.C
 }
 
 // findConfirmationCommand returns the 'rangefs confirm-disks' for the daemons that wait after a reboot, or "". It takes
-// a few seconds at most, and runs even if ctx has timed out while the managers had no leader.
+// a few seconds at most, and runs even if ctx has timed out while the managers had no leader. It marks the servers that answer.
 func findConfirmationCommand(ctx context.Context, managers *admin.Client, servers []*pb.ServerInfo) string {
 	survey, err := managers.SurveyDisks(context.WithoutCancel(ctx))
 	if err != nil {
 		return ""
 	}
+	survey.MarkAnswered(servers)
 	survey.IgnoreStalled(servers)
 	return health.FormatConfirmationCommand(survey.ListSilent())
 }

@@ -3,9 +3,9 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -145,16 +145,11 @@ func newFsListCommand(options *globalOptions) *cobra.Command {
 		Example: "  rangefs fs list --json | jq -r '.[].name'",
 		Args:    cobra.NoArgs,
 		RunE: options.runWithAdmin(func(ctx context.Context, managers *admin.Client, _ []string) error {
-			// The status comes first, since it waits until a new leader has the counts. The certificate of a client cannot read it.
-			status, statusErr := managers.GetStatus(ctx)
-			if errors.Is(statusErr, admin.ErrUnavailable) {
-				return statusErr
-			}
 			fileSystems, err := managers.ListFileSystems(ctx)
 			if err != nil {
 				return err
 			}
-			if status.GetUnavailablePartitionCount() != 0 {
+			if slices.ContainsFunc(fileSystems, (*pb.FileSystemInfo).GetHasUnavailablePartition) {
 				options.printNotice(incompleteCountNotice)
 			}
 			documents, rows := []fileSystemDocument{}, [][]string{}

@@ -179,10 +179,14 @@ func (m *manager) listFileSystems(_ context.Context, peer *rpc.Peer, request *pb
 				break
 			}
 			if f := c.fileSystems[id]; id >= request.FirstId && !f.IsHidden() && peer.CanAccessFileSystem(f.Record.Name) {
-				list.FileSystems = append(list.FileSystems, f.describe())
+				info := f.describe()
+				info.HasUnavailablePartition = slices.ContainsFunc(f.Route.Entries(), func(entry *pb.RouteEntry) bool {
+					return c.isUnavailable(c.partitions[entry.PartitionId])
+				})
+				list.FileSystems = append(list.FileSystems, info)
 			}
 		}
-		return nil
+		return c.checkReportsComplete()
 	})
 }
 

@@ -135,10 +135,29 @@ func (c *controller) countPartition(status *pb.ClusterStatus, p *partition) {
 	}
 	if !c.isFullyReplicated(p) {
 		status.UnderReplicatedPartitionCount++
+		if p.record.IsRoot && c.lacksSpaceForRepair(p) {
+			status.StalledRootRepairCount++
+		}
 	}
 	if p.isMoving() {
 		status.MovingPartitionCount++
 	}
+}
+
+// lacksSpaceForRepair is false without any further server, since a root partition then shrinks to three replicas.
+func (c *controller) lacksSpaceForRepair(p *partition) bool {
+	hasFullServer := false
+	for _, s := range c.servers {
+		if !s.isActive() || !s.isLive || state.FindStore(p.record.Group, s.getID()) != nil {
+			continue
+		}
+		if !s.isMemoryHigh() && !s.isDiskFull {
+			return false
+		}
+		hasFullServer = true
+	}
+	liveCount, _ := c.countLiveVoters(p, 0)
+	return hasFullServer && !p.isMoving() && liveCount < c.placement.GetReplicationFactor(true)
 }
 
 // countColocatedPartitions returns pb.ClusterStatus.ColocatedPartitionCount.

@@ -14,6 +14,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/manager/health"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -146,6 +147,97 @@ func TestStatusSuggestsNoRecoveryAfterAReboot(t *testing.T) {
 		require.ErrorContains(t, err, "is running with its state directory")
 		require.NoError(t, c.ConfirmDisks(lost))
 		requireInodes(t, fileSystem, expected)
+	})
+}
+
+// requireNoRecoveryAdvice returns the problems.
+func (c cluster) requireNoRecoveryAdvice(servers []*pb.ServerInfo) []health.Problem {
+	_, problems := health.Diagnose(c.getStatus(), servers, "")
+	for _, problem := range problems {
+		require.NotContains(c.t, problem.Action, "partition recover")
+	}
+	return problems
+}
+
+func TestStatusSuggestsNoRecoveryForServersThatAreCutOffFromTheManagers(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 3})
+		c.waitUntilSettled(time.Minute)
+		cutOff := func(servers ...*testcluster.Node) {
+			for _, server := range servers {
+				for _, node := range c.Managers() {
+					c.Network.Cut(server.Name, node.Name)
+				}
+			}
+			time.Sleep(20 * time.Second)
+			require.NotZero(t, c.getStatus().UnavailablePartitionCount)
+		}
+		cutOff(c.Servers()[:2]...)
+		servers := c.listServers().Servers
+		survey, err := c.NewAdmin().SurveyDisks(t.Context())
+		require.NoError(t, err)
+		survey.MarkAnswered(servers)
+		require.Contains(t, c.requireNoRecoveryAdvice(servers)[0].Action, "They are running")
+
+		cutOff(c.Servers()[2])
+		problems := c.requireNoRecoveryAdvice(c.listServers().Servers) // The dashboard has no survey.
+		require.Len(t, problems, 1)
+		require.Contains(t, problems[0].Summary, "unknown")
+		makeDirectories(t, fileSystem, "served", 1)
+	})
+}
+
+func TestListOfFileSystemsHasEveryInodeAfterAFailover(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		makeDirectories(t, c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 6}), "a", 30)
+		time.Sleep(5 * time.Second)
+		c.Network.SetDelay(time.Millisecond, 20*time.Millisecond)
+		c.getManagerLeader().Kill()
+		getInfo := func() *pb.FileSystemInfo {
+			infos, err := c.Admin.ListFileSystems(t.Context())
+			require.NoError(t, err)
+			return infos[0]
+		}
+		for range 100 {
+			info := getInfo()
+			require.EqualValues(t, 31, info.InodeCount)
+			require.False(t, info.HasUnavailablePartition)
+		}
+		c.Servers()[0].Kill()
+		c.Servers()[1].Kill()
+		c.waitUntil(time.Minute, "the list marks its counts as incomplete", func() bool { return getInfo().HasUnavailablePartition })
+	})
+}
+
+func TestStatusAdvisesNoWaitForARootThatNoServerHasSpaceFor(t *testing.T) {
+	const memoryLimit = 1 << 30
+	config := testcluster.Config{ServerCount: 6, Manager: manager.Config{RepairDelay: 10 * time.Second, DisableBalancing: true}}
+	config.Server.MemoryLimit = memoryLimit
+	runCluster(t, config, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		c.waitUntilSettled(time.Minute)
+		replicas := c.listPartitions("show")[0].Replicas
+		require.Len(t, replicas, 5)
+		var full, lost *testcluster.Node
+		for _, node := range c.Servers() {
+			if slices.ContainsFunc(replicas, func(replica *pb.ReplicaInfo) bool { return replica.ServerName == node.Name }) {
+				lost = node
+			} else {
+				full = node
+			}
+		}
+		full.MemoryUsage.Store(memoryLimit)
+		lost.Kill()
+		for _, delay := range []time.Duration{5 * time.Second, time.Minute} {
+			time.Sleep(delay)
+			require.EqualValues(t, 1, c.getStatus().UnderReplicatedPartitionCount)
+			for _, problem := range c.requireNoRecoveryAdvice(c.listServers().Servers) {
+				require.NotContains(t, problem.Action, "Wait for the repair")
+				require.NotContains(t, problem.Action, "server remove")
+			}
+		}
+		full.MemoryUsage.Store(0)
+		c.waitUntil(2*time.Minute, "the root is repaired", func() bool { return c.getStatus().UnderReplicatedPartitionCount == 0 })
 	})
 }
 

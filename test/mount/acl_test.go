@@ -150,7 +150,6 @@ func createLocalDirectory(t *testing.T) string {
 	return path
 }
 
-// Each call goes to one of two mounts or to the Go API, which no kernel checks first.
 // isolateUmask gives the thread of the test its own umask until restore is called. That thread must not end, since each mount that
 // it has started for another test would then receive its Pdeathsig.
 func isolateUmask(t *testing.T) (restore func()) {
@@ -162,6 +161,7 @@ func isolateUmask(t *testing.T) (restore func()) {
 	}
 }
 
+// Each call goes to one of two mounts or to the Go API, which no kernel checks first.
 func TestACLsMatchTheLocalFileSystem(t *testing.T) {
 	const seedCount, callCount = 2, 250
 	skipUnlessRoot(t)
@@ -171,7 +171,7 @@ func TestACLsMatchTheLocalFileSystem(t *testing.T) {
 	require.NoError(t, errors.Join(os.Chmod(local, 0o777), os.Chmod(roots[0], 0o777)))
 	outcomeCounts := map[string]int{}
 	for seed := range uint64(seedCount) {
-		random := rand.New(rand.NewPCG(seed, 0))
+		random := rand.New(rand.NewPCG(seed+*aclSeedOffset, 0))
 		for index := range callCount {
 			path, umask, target := drawACLPath(random), []int{0, 0o002, 0o022, 0o077}[random.IntN(4)], random.IntN(len(roots)+1)
 			for describeACLs(local+path[:len(path)-2]) == syscall.ENOENT.Error() {

@@ -2,10 +2,13 @@ package mount
 
 import (
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -18,6 +21,8 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
+
+var aclSeedOffset = flag.Uint64("acl-seed-offset", 0, "added to the seeds of the tests that compare permissions with the local disk")
 
 // drawGroupACL returns an ACL in which the groups 1 to 3 have unrelated rights.
 func drawGroupACL(random *rand.Rand) client.ACL {
@@ -48,7 +53,7 @@ func TestUsersInSeveralGroupsHaveTheRightsOfTheLocalFileSystem(t *testing.T) {
 			if usesAPI {
 				mount = func(f fixture) *harness.Mount { return f.mount() }
 			}
-			root, fileSystem, random := mount(f).Directory, f.openFileSystem(), rand.New(rand.NewPCG(1, 0))
+			root, fileSystem, random := mount(f).Directory, f.openFileSystem(), rand.New(rand.NewPCG(1+*aclSeedOffset, 0))
 			defer isolateUmask(t)()
 			require.NoError(t, errors.Join(os.Chmod(local, 0o777), os.Chmod(root, 0o777)))
 			unix.Umask(0)
@@ -85,6 +90,71 @@ func TestUsersInSeveralGroupsHaveTheRightsOfTheLocalFileSystem(t *testing.T) {
 				require.NotZero(t, outcomeCounts[fmt.Sprint(outcome)], outcomeCounts)
 			}
 		})
+	}
+}
+
+// createTreeWithACLs creates the same files in each of roots, and returns their paths. Some have no ACL.
+func createTreeWithACLs(t *testing.T, random *rand.Rand, roots ...string) (paths []string) {
+	for len(paths) < 40 {
+		path := fmt.Sprint("/", len(paths))
+		if parent := random.IntN(len(paths)/2 + 3); parent < len(paths)/2 {
+			path = paths[2*parent] + path
+		}
+		isDirectory, acl, owner, group := len(paths)%2 == 0, drawGroupACL(random), random.IntN(3), 1+random.IntN(3)
+		for _, root := range roots {
+			if isDirectory {
+				require.NoError(t, os.Mkdir(root+path, 0o700))
+			} else {
+				writeFile(t, root+path, "text")
+			}
+			require.NoError(t, errors.Join(unix.Chown(root+path, owner, group), unix.Setxattr(root+path, inode.AccessACLXattr, acl.Encode(), 0)))
+		}
+		paths = append(paths, path)
+	}
+	return paths
+}
+
+// describeReads returns the errnos of the calls on path that change nothing, and those of access(2).
+func describeReads(path string) (results, accessResults []string) {
+	results = append(results, getErrno(unix.Stat(path, new(unix.Stat_t))), getErrno(getError(unix.Getxattr(path, "user.a", nil))))
+	for _, flags := range []int{unix.O_RDONLY, unix.O_WRONLY, unix.O_RDWR} {
+		results = append(results, getErrno(tryOpen(path, flags)))
+	}
+	return results, strings.Split(describeAccess(path), ", ")
+}
+
+// Such a mount refuses what only an ACL allows. It must not admit what one denies, whatever an earlier user has cached.
+func TestMountWithoutACLsAdmitsNoMoreThanTheLocalFileSystem(t *testing.T) {
+	const callCount = 200
+	skipUnlessRoot(t)
+	local, f, random := createLocalDirectory(t), startFixture(t), rand.New(rand.NewPCG(*aclSeedOffset, 0))
+	require.NoError(t, os.Chmod(local, 0o755))
+	paths := createTreeWithACLs(t, random, local, f.mount().Directory)
+	hasACL := func(path string) bool { return getError(unix.Getxattr(local+path, inode.AccessACLXattr, nil)) == nil }
+	for _, options := range []string{"noacl", "noacl,cache-timeout=1h,cache-reads"} {
+		root := f.mount("-o", options).Directory
+		for range callCount {
+			path, uid, groups := paths[random.IntN(len(paths))], 1+random.IntN(3), []int{1 + random.IntN(4), 1 + random.IntN(4)}
+			hasACLOnPath, isDirectory := false, getStatus(t, local+path).Mode&unix.S_IFDIR != 0
+			for ancestor := path; ancestor != "/"; ancestor = filepath.Dir(ancestor) {
+				hasACLOnPath = hasACLOnPath || hasACL(ancestor)
+			}
+			describeReads(root + path) // Root fills the caches.
+			runAs(t, uid, 5, groups, func() {
+				expected, expectedAccess := describeReads(local + path)
+				actual, actualAccess := describeReads(root + path)
+				// TestKnownBugInvisibleAccessIgnoresACLWithNoACL has the cause of this exception.
+				if options == "noacl" || !isDirectory || !hasACL(path) || expectedAccess[unix.X_OK] != getErrno(nil) {
+					expected, actual = append(expected, expectedAccess...), append(actual, actualAccess...)
+				}
+				for index, result := range actual {
+					if hasACLOnPath && result == syscall.EACCES.Error() {
+						actual[index] = expected[index]
+					}
+				}
+				require.Equal(t, expected, actual, "%s with %s by %d:5,%v", path, options, uid, groups)
+			})
+		}
 	}
 }
 

@@ -114,6 +114,13 @@ func (s *DiskSurvey) IgnoreStalled(servers []*pb.ServerInfo) {
 	}
 }
 
+// MarkAnswered sets HasAnsweredSurvey for those of servers that have answered with their current store.
+func (s *DiskSurvey) MarkAnswered(servers []*pb.ServerInfo) {
+	for _, server := range servers {
+		server.HasAnsweredSurvey = s.states[server.StoreId] != nil
+	}
+}
+
 // ListSilent returns the names of the daemons that did not answer, and that a daemon whose disk can be confirmed awaits.
 func (s *DiskSurvey) ListSilent() (names []string) {
 	for storeID := range s.stores {

@@ -55,6 +55,12 @@ type diagnosis struct {
 // daemons that wait after a reboot, or empty if none is known to.
 func Diagnose(status *pb.ClusterStatus, servers []*pb.ServerInfo, confirmationCommand string) (Level, []Problem) {
 	d := &diagnosis{status: status, servers: servers, confirmationCommand: confirmationCommand, problems: []Problem{}}
+	if len(servers) > 0 && !slices.ContainsFunc(servers, func(server *pb.ServerInfo) bool { return server.IsLive || server.IsStalled || server.IsStarting }) {
+		d.addProblem(LevelUnavailable, action{text: "Check the network between the managers and the servers, and start those that are not running with their state directories."},
+			"The managers get no heartbeat from any server (%d registered), so the state of the partitions is unknown. Running clients may still be served.", len(servers))
+		d.checkManagers()
+		return LevelUnavailable, d.problems
+	}
 	d.checkLeaders()
 	d.checkFileSystems()
 	d.checkStorage()

@@ -72,7 +72,7 @@ func (d *diagnosis) getDownServerAction() action {
 	switch {
 	case len(removable) == 0:
 		return action{text: "Restart each one with its state directory. Partitions without a leader have replicas on them."}
-	case d.countRepairTargets() < replicaCount:
+	case d.countRepairTargets() < replicaCount || d.status.StalledRootRepairCount != 0:
 		return action{text: "Restart each one. If its disk is lost, start it with an empty state directory, or add a server."}
 	}
 	return action{"Restart each one. If " + removable[0] + " will not return, run", formatCommand("server", "remove", removable[0])}

@@ -77,6 +77,12 @@ func (d *diagnosis) getMajorityAction(p *pb.UnavailablePartition) action {
 	if stalled := d.listStalledServers(p); len(stalled) != 0 {
 		return action{text: fmt.Sprintf("Repair or free the disks of %s, which partition %d needs.", strings.Join(stalled, ", "), p.Id)}
 	}
+	if running := d.listServers(func(server *pb.ServerInfo) bool {
+		return server.HasAnsweredSurvey && slices.Contains(p.DownServers, server.Name)
+	}); len(running) != 0 {
+		return action{text: fmt.Sprintf("Check the network between the managers and %s, and their logs. They are running, but the managers get no heartbeat, "+
+			"so partition %d may have a leader that they do not know.", strings.Join(running, ", "), p.Id)}
+	}
 	var text strings.Builder
 	for _, remedy := range []struct {
 		format string
@@ -135,6 +141,9 @@ func (d *diagnosis) checkReplicas() {
 			text = "Restore the partitions without a leader first, since repair needs one."
 		} else if d.countRepairTargets() < replicaCount {
 			text = "Restart or add servers: repair needs three that are up, not draining and not full."
+		} else if d.status.StalledRootRepairCount != 0 {
+			text = "Restart the servers that are down, add one, or free space on a full one: the root partition of a file system has five replicas, " +
+				"and no further server has space. Stop no other server meanwhile."
 		}
 		d.addProblem(LevelDegraded, action{text: text}, "Partitions with too few live replicas: %d.", count)
 	}

@@ -890,6 +890,8 @@ type FileSystemInfo struct {
 	InodeCount        uint64  `protobuf:"varint,7,opt,name=inode_count,json=inodeCount,proto3" json:"inode_count,omitempty"`
 	SizeBytes         uint64  `protobuf:"varint,8,opt,name=size_bytes,json=sizeBytes,proto3" json:"size_bytes,omitempty"`
 	RequestsPerSecond float64 `protobuf:"fixed64,9,opt,name=requests_per_second,json=requestsPerSecond,proto3" json:"requests_per_second,omitempty"`
+	// Set only by LIST_FILE_SYSTEMS: a partition has no leader, so the sums may omit it.
+	HasUnavailablePartition bool `protobuf:"varint,71,opt,name=has_unavailable_partition,json=hasUnavailablePartition,proto3" json:"has_unavailable_partition,omitempty"`
 	// Set only by GET_FILE_SYSTEM.
 	ClusterId uint64 `protobuf:"varint,15,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// A partition has a PartitionAssignment.unchecked_recovery_version.
@@ -998,6 +1000,13 @@ func (x *FileSystemInfo) GetRequestsPerSecond() float64 {
 		return x.RequestsPerSecond
 	}
 	return 0
+}
+
+func (x *FileSystemInfo) GetHasUnavailablePartition() bool {
+	if x != nil {
+		return x.HasUnavailablePartition
+	}
+	return false
 }
 
 func (x *FileSystemInfo) GetClusterId() uint64 {
@@ -1611,9 +1620,11 @@ type ServerInfo struct {
 	// Set if the server is much slower than the others, and therefore gets no leaders.
 	SlowCause SlowCause `protobuf:"varint,56,opt,name=slow_cause,json=slowCause,proto3,enum=rangefs.SlowCause" json:"slow_cause,omitempty"`
 	// As in ServerHeartbeat.
-	Memory        *MemoryReport `protobuf:"bytes,146,opt,name=memory,proto3" json:"memory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Memory *MemoryReport `protobuf:"bytes,146,opt,name=memory,proto3" json:"memory,omitempty"`
+	// Set by the caller, not by the managers: the server has answered its survey of the disks.
+	HasAnsweredSurvey bool `protobuf:"varint,57,opt,name=has_answered_survey,json=hasAnsweredSurvey,proto3" json:"has_answered_survey,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ServerInfo) Reset() {
@@ -1784,6 +1795,13 @@ func (x *ServerInfo) GetMemory() *MemoryReport {
 		return x.Memory
 	}
 	return nil
+}
+
+func (x *ServerInfo) GetHasAnsweredSurvey() bool {
+	if x != nil {
+		return x.HasAnsweredSurvey
+	}
+	return false
 }
 
 type ManagerInfo struct {
@@ -1972,9 +1990,11 @@ type ClusterStatus struct {
 	// The recent reports with an error, sorted by file system and client.
 	StorageFailures []*StorageReport `protobuf:"bytes,90,rep,name=storage_failures,json=storageFailures,proto3" json:"storage_failures,omitempty"`
 	// Absent until the first limit or block.
-	ClientRules   *ClientRuleStatus `protobuf:"bytes,91,opt,name=client_rules,json=clientRules,proto3" json:"client_rules,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClientRules *ClientRuleStatus `protobuf:"bytes,91,opt,name=client_rules,json=clientRules,proto3" json:"client_rules,omitempty"`
+	// The root partitions with too few live replicas for which every further live server is full.
+	StalledRootRepairCount uint64 `protobuf:"varint,77,opt,name=stalled_root_repair_count,json=stalledRootRepairCount,proto3" json:"stalled_root_repair_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ClusterStatus) Reset() {
@@ -2180,6 +2200,13 @@ func (x *ClusterStatus) GetClientRules() *ClientRuleStatus {
 		return x.ClientRules
 	}
 	return nil
+}
+
+func (x *ClusterStatus) GetStalledRootRepairCount() uint64 {
+	if x != nil {
+		return x.StalledRootRepairCount
+	}
+	return 0
 }
 
 // StorageReport says whether a client can use the storage of a file system's contents. The client repeats a failure every
@@ -2864,7 +2891,7 @@ const file_manager_proto_rawDesc = "" +
 	"\x06action\x18\x01 \x01(\x0e2\x13.rangefs.LoadActionR\x06action\x12;\n" +
 	"\vfile_system\x18\x02 \x01(\v2\x1a.rangefs.FileSystemRequestR\n" +
 	"fileSystem\x12!\n" +
-	"\frange_limits\x18\x03 \x03(\x04R\vrangeLimits\"\xd9\x04\n" +
+	"\frange_limits\x18\x03 \x03(\x04R\vrangeLimits\"\x95\x05\n" +
 	"\x0eFileSystemInfo\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x127\n" +
@@ -2876,7 +2903,8 @@ const file_manager_proto_rawDesc = "" +
 	"inodeCount\x12\x1d\n" +
 	"\n" +
 	"size_bytes\x18\b \x01(\x04R\tsizeBytes\x12.\n" +
-	"\x13requests_per_second\x18\t \x01(\x01R\x11requestsPerSecond\x12\x1d\n" +
+	"\x13requests_per_second\x18\t \x01(\x01R\x11requestsPerSecond\x12:\n" +
+	"\x19has_unavailable_partition\x18G \x01(\bR\x17hasUnavailablePartition\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x0f \x01(\x04R\tclusterId\x124\n" +
 	"\x16has_unchecked_recovery\x18F \x01(\bR\x14hasUncheckedRecovery\x12\"\n" +
@@ -2934,7 +2962,7 @@ const file_manager_proto_rawDesc = "" +
 	"\vfile_system\x18\x01 \x01(\tR\n" +
 	"fileSystem\x12!\n" +
 	"\fkept_seconds\x18\x02 \x01(\x04R\vkeptSeconds\x12+\n" +
-	"\x11retention_seconds\x18\x03 \x01(\x04R\x10retentionSeconds\"\x8d\x06\n" +
+	"\x11retention_seconds\x18\x03 \x01(\x04R\x10retentionSeconds\"\xbd\x06\n" +
 	"\n" +
 	"ServerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
@@ -2961,7 +2989,8 @@ const file_manager_proto_rawDesc = "" +
 	"isStarting\x121\n" +
 	"\n" +
 	"slow_cause\x188 \x01(\x0e2\x12.rangefs.SlowCauseR\tslowCause\x12.\n" +
-	"\x06memory\x18\x92\x01 \x01(\v2\x15.rangefs.MemoryReportR\x06memory\"\xdb\x01\n" +
+	"\x06memory\x18\x92\x01 \x01(\v2\x15.rangefs.MemoryReportR\x06memory\x12.\n" +
+	"\x13has_answered_survey\x189 \x01(\bR\x11hasAnsweredSurvey\"\xdb\x01\n" +
 	"\vManagerInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\bstore_id\x18\x02 \x01(\x04R\astoreId\x12\x18\n" +
@@ -2973,8 +3002,7 @@ const file_manager_proto_rawDesc = "" +
 	"\n" +
 	"ServerList\x12-\n" +
 	"\aservers\x18\x01 \x03(\v2\x13.rangefs.ServerInfoR\aservers\x120\n" +
-	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.ManagerInfoR\bmanagers\"\xc7\n" +
-	"\n" +
+	"\bmanagers\x18\x02 \x03(\v2\x14.rangefs.ManagerInfoR\bmanagers\"\x82\v\n" +
 	"\rClusterStatus\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\x04R\tclusterId\x120\n" +
@@ -3004,7 +3032,8 @@ const file_manager_proto_rawDesc = "" +
 	"\x17unverified_file_systems\x18K \x03(\tR\x15unverifiedFileSystems\x12N\n" +
 	"\x14unfinished_deletions\x18L \x03(\v2\x1b.rangefs.UnfinishedDeletionR\x13unfinishedDeletions\x12A\n" +
 	"\x10storage_failures\x18Z \x03(\v2\x16.rangefs.StorageReportR\x0fstorageFailures\x12<\n" +
-	"\fclient_rules\x18[ \x01(\v2\x19.rangefs.ClientRuleStatusR\vclientRules\"^\n" +
+	"\fclient_rules\x18[ \x01(\v2\x19.rangefs.ClientRuleStatusR\vclientRules\x129\n" +
+	"\x19stalled_root_repair_count\x18M \x01(\x04R\x16stalledRootRepairCount\"^\n" +
 	"\rStorageReport\x12\x1f\n" +
 	"\vfile_system\x18\x01 \x01(\tR\n" +
 	"fileSystem\x12\x16\n" +

@@ -179,6 +179,7 @@ func (m *FileSystemInfo) CloneVT() *FileSystemInfo {
 	r.InodeCount = m.InodeCount
 	r.SizeBytes = m.SizeBytes
 	r.RequestsPerSecond = m.RequestsPerSecond
+	r.HasUnavailablePartition = m.HasUnavailablePartition
 	r.ClusterId = m.ClusterId
 	r.HasUncheckedRecovery = m.HasUncheckedRecovery
 	r.ColdStartId = m.ColdStartId
@@ -403,6 +404,7 @@ func (m *ServerInfo) CloneVT() *ServerInfo {
 	r.IsStarting = m.IsStarting
 	r.SlowCause = m.SlowCause
 	r.Memory = m.Memory.CloneVT()
+	r.HasAnsweredSurvey = m.HasAnsweredSurvey
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -490,6 +492,7 @@ func (m *ClusterStatus) CloneVT() *ClusterStatus {
 	r.UncheckedPartitionCount = m.UncheckedPartitionCount
 	r.ColocatedPartitionCount = m.ColocatedPartitionCount
 	r.ClientRules = m.ClientRules.CloneVT()
+	r.StalledRootRepairCount = m.StalledRootRepairCount
 	if rhs := m.Managers; rhs != nil {
 		tmpContainer := make([]*ManagerInfo, len(rhs))
 		for k, v := range rhs {
@@ -985,6 +988,9 @@ func (this *FileSystemInfo) EqualVT(that *FileSystemInfo) bool {
 	if this.HasUncheckedRecovery != that.HasUncheckedRecovery {
 		return false
 	}
+	if this.HasUnavailablePartition != that.HasUnavailablePartition {
+		return false
+	}
 	if len(this.FirstReadReplicaIds) != len(that.FirstReadReplicaIds) {
 		return false
 	}
@@ -1322,6 +1328,9 @@ func (this *ServerInfo) EqualVT(that *ServerInfo) bool {
 	if this.SlowCause != that.SlowCause {
 		return false
 	}
+	if this.HasAnsweredSurvey != that.HasAnsweredSurvey {
+		return false
+	}
 	if this.IsDiskFull != that.IsDiskFull {
 		return false
 	}
@@ -1571,6 +1580,9 @@ func (this *ClusterStatus) EqualVT(that *ClusterStatus) bool {
 				return false
 			}
 		}
+	}
+	if this.StalledRootRepairCount != that.StalledRootRepairCount {
+		return false
 	}
 	if len(this.StorageFailures) != len(that.StorageFailures) {
 		return false
@@ -2330,6 +2342,18 @@ func (m *FileSystemInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xd2
 	}
+	if m.HasUnavailablePartition {
+		i--
+		if m.HasUnavailablePartition {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xb8
+	}
 	if m.HasUncheckedRecovery {
 		i--
 		if m.HasUncheckedRecovery {
@@ -2988,6 +3012,18 @@ func (m *ServerInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xb0
 	}
+	if m.HasAnsweredSurvey {
+		i--
+		if m.HasAnsweredSurvey {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc8
+	}
 	if m.SlowCause != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SlowCause))
 		i--
@@ -3292,6 +3328,13 @@ func (m *ClusterStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0xd2
 		}
+	}
+	if m.StalledRootRepairCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StalledRootRepairCount))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xe8
 	}
 	if len(m.UnfinishedDeletions) > 0 {
 		for iNdEx := len(m.UnfinishedDeletions) - 1; iNdEx >= 0; iNdEx-- {
@@ -4218,6 +4261,9 @@ func (m *FileSystemInfo) SizeVT() (n int) {
 	if m.HasUncheckedRecovery {
 		n += 3
 	}
+	if m.HasUnavailablePartition {
+		n += 3
+	}
 	if len(m.FirstReadReplicaIds) > 0 {
 		l = 0
 		for _, e := range m.FirstReadReplicaIds {
@@ -4474,6 +4520,9 @@ func (m *ServerInfo) SizeVT() (n int) {
 	if m.SlowCause != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SlowCause))
 	}
+	if m.HasAnsweredSurvey {
+		n += 3
+	}
 	if m.IsDiskFull {
 		n += 3
 	}
@@ -4644,6 +4693,9 @@ func (m *ClusterStatus) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.StalledRootRepairCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StalledRootRepairCount))
 	}
 	if len(m.StorageFailures) > 0 {
 		for _, e := range m.StorageFailures {
@@ -6229,6 +6281,26 @@ func (m *FileSystemInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.HasUncheckedRecovery = bool(v != 0)
+		case 71:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasUnavailablePartition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasUnavailablePartition = bool(v != 0)
 		case 90:
 			if wireType == 0 {
 				var v uint64
@@ -7915,6 +7987,26 @@ func (m *ServerInfo) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
+		case 57:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasAnsweredSurvey", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasAnsweredSurvey = bool(v != 0)
 		case 70:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskFull", wireType)
@@ -8972,6 +9064,25 @@ func (m *ClusterStatus) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 77:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StalledRootRepairCount", wireType)
+			}
+			m.StalledRootRepairCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StalledRootRepairCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 90:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field StorageFailures", wireType)
