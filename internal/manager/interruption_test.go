@@ -1,7 +1,6 @@
 package manager_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,7 +9,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -72,23 +70,22 @@ func TestServerThatDiesDuringAPauseOfTheManagersIsReportedAndRepaired(t *testing
 	})
 }
 
-func TestKnownBugRepeatedPausesStopARepair(t *testing.T) {
+// No interval between two pauses reaches the timeout of a server, and each pause discards the reports.
+func TestRepeatedPausesDoNotStopARepair(t *testing.T) {
 	config := testcluster.Config{ManagerCount: 1, ServerCount: 4, PrepareNode: usePausableClock, Manager: manager.Config{RepairDelay: 15 * time.Second, DisableBalancing: true}}
 	runCluster(t, config, func(t *testing.T, c cluster) {
 		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 4})
 		c.waitUntilSettled(time.Minute)
 		c.pauseNode(c.Servers()[0])
+		defer c.resumeNodes(c.Servers()[0])
 		for range 15 {
 			c.pauseNode(c.Managers()[0])
 			time.Sleep(2500 * time.Millisecond)
 			c.resumeNodes(c.Managers()...)
 			time.Sleep(2500 * time.Millisecond)
 		}
-		var violation error
-		if count := c.getStatus().UnderReplicatedPartitionCount; count > 0 {
-			violation = fmt.Errorf("%d partitions lack a replica after 75 s", count)
-		}
-		knownbug.ExpectFailure(t, "repeated-pauses-stop-repair", violation)
-		c.resumeNodes(c.Servers()[0])
+		startTime := time.Now()
+		require.Zero(t, c.getStatus().UnderReplicatedPartitionCount)
+		require.Less(t, time.Since(startTime), 100*time.Millisecond, "the leader still awaits the report of the silent server")
 	})
 }

@@ -121,22 +121,26 @@ func (c *controller) restoreServerSilences(silences map[uint64]int64) {
 
 // updateInformed lets growth resume without the servers that are down. A partition that nobody has reported counts
 // as open during its grace period, so an early decision creates too few partitions, never too many.
+// A server that was already down for earlier leaders gets only reportGap, or frequent interruptions would prevent its repair.
 func (c *controller) updateInformed() {
 	if c.hasAllReports {
 		return
 	}
-	now, currentCount, reportedCount, refusingCount := c.clock.Now(), 0, 0, 0
+	now, currentCount, reportedCount, refusingCount, silentCount := c.clock.Now(), 0, 0, 0, 0
 	for _, s := range c.servers {
 		if s.IsCurrent() {
 			if currentCount++; s.isReported {
 				reportedCount++
 			} else if s.hasRefused && s.conn == nil {
 				refusingCount++
+			} else if s.inheritedSilence >= serverTimeout {
+				silentCount++
 			}
 		}
 	}
-	c.hasAllReports = reportedCount+refusingCount == currentCount || now-c.startTime >= serverTimeout
-	if c.hasAllReports || !c.canPlace && reportedCount > currentCount/2 && now-c.reportTime >= reportGap {
+	awaitedCount, haveReportsEnded := currentCount-reportedCount-refusingCount, reportedCount > currentCount/2 && now-c.reportTime >= reportGap
+	c.hasAllReports = awaitedCount == 0 || awaitedCount == silentCount && haveReportsEnded || now-c.startTime >= serverTimeout
+	if c.hasAllReports || !c.canPlace && haveReportsEnded {
 		c.canPlace = true
 		for _, f := range c.fileSystems {
 			c.markFileSystem(f)
