@@ -2,8 +2,8 @@ package manager_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,7 +12,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/manager/health"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -90,26 +89,33 @@ func TestStartOnAFullDiskWaitsForSpace(t *testing.T) {
 	})
 }
 
-// A mkdir in the root directory is a transaction if the new directory is placed in another partition.
-func TestKnownBugTransactionWithAPartitionThatCannotCommitTimesOut(t *testing.T) {
+// Each mkdir is a transaction with one of the other partitions. The decisions of the first ones stay in the log, since the stall is not yet known.
+func TestCoordinatorThatCannotCommitRefusesTransactions(t *testing.T) {
 	runCluster(t, testcluster.Config{ServerCount: 4}, func(t *testing.T, c cluster) {
 		fileSystem := c.createFileSystem("show", client.FileSystemOptions{})
 		c.waitUntilSettled(time.Minute)
 		root := c.listPartitions("show")[0]
 		for _, replica := range root.Replicas {
 			if replica.ServerName != root.LeaderName {
-				fillDisk(c.GetNode(replica.ServerName).Disk)
+				c.GetNode(replica.ServerName).Disk.SetStalled(true)
 			}
 		}
-		var err error
-		for index := range 3 { // The first one stalls the disks.
+		createDirectories := func(prefix string) []error {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-			_, err = fileSystem.Mkdir(ctx, fmt.Sprint("/", index), 0o755)
-			cancel()
+			defer cancel()
+			var calls sync.WaitGroup
+			results := make([]error, 32)
+			for index := range results {
+				calls.Go(func() { _, results[index] = fileSystem.Mkdir(ctx, fmt.Sprint(prefix, index), 0o755) })
+				time.Sleep(100 * time.Millisecond)
+			}
+			calls.Wait()
+			return results
 		}
-		if !errors.Is(err, client.ErrUnknownOutcome) {
-			err = nil
+		createDirectories("/stalled")
+		for _, err := range createDirectories("/refused") {
+			require.ErrorIs(t, err, client.ErrUnavailable)
+			require.NotErrorIs(t, err, client.ErrUnknownOutcome)
 		}
-		knownbug.ExpectFailure(t, "transaction-awaits-partition-that-cannot-commit", err)
 	})
 }

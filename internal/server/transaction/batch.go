@@ -103,17 +103,22 @@ func (t *batchTable) takeBatch(key batchKey) []*plan {
 }
 
 // runBatches executes the batches of one queue in turn. The resolve of each shares a request and a log entry with the next prepare.
+// A decision has no timeout, so another runner takes over the queue during a slow one. A leader that cannot commit then refuses those mutations.
 func (x *Executor) runBatches(ctx context.Context, key batchKey) {
 	var err error
 	var startTime time.Time
 	var unresolved *committedTransaction
+	replaceRunner := func() { x.replica.Spawn(func(ctx context.Context) { x.runBatches(ctx, key) }) }
 	for batch := x.batches.takeBatch(key); len(batch) > 0; batch = x.batches.takeBatch(key) {
 		switch {
 		case err == nil || errors.Is(err, errConflict):
 			txn := x.newTransaction()
-			startTime, txn.isBatch, txn.unresolved = time.Now(), true, unresolved
+			startTime, txn.isBatch, txn.replaceRunner, txn.unresolved = time.Now(), true, replaceRunner, unresolved
 			err = txn.executeBatch(ctx, key, batch)
-			unresolved = txn.unresolved
+			if unresolved = txn.unresolved; txn.isRunnerReplaced {
+				x.resolveInBackground(unresolved)
+				return
+			}
 		case errors.Is(err, ErrRetry) && !errors.Is(err, errRefused) && time.Since(startTime) > minWaitTimeout:
 			// A further timeout could outlast the client's wait, which then reports an unknown outcome.
 			x.failJobs(err, batch...)

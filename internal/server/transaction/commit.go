@@ -29,7 +29,11 @@ type transaction struct {
 	term uint64
 	time int64
 	// isBatch keeps the participant from waiting for a revocation, which would delay the other mutations of the queue.
-	isBatch    bool
+	isBatch bool
+	// replaceRunner is called if the decision of a batch outlasts getWaitTimeout. isRunnerReplaced is then set.
+	replaceRunner    func()
+	isRunnerReplaced bool
+
 	members    []*plan
 	localSteps []*pb.Step
 	shares     []*share
@@ -137,6 +141,10 @@ func (t *transaction) commit(ctx context.Context) (outcome partition.Outcome, er
 	key, startTime := t.beginTransaction(t.term), time.Now()
 	participants, err := t.prepare(ctx, key)
 	if err == nil {
+		if t.isBatch {
+			timer := time.AfterFunc(t.getWaitTimeout(), t.replaceRunner)
+			defer func() { t.isRunnerReplaced = !timer.Stop() }()
+		}
 		outcome, err = t.commitDecision(ctx, t.buildDecision(key, participants), startTime)
 		t.lastDuration.Store(int64(time.Since(startTime)))
 		if err != nil {
