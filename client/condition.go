@@ -1,12 +1,17 @@
 package client
 
 import (
+	"cmp"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"syscall"
+	"time"
 
+	"github.com/mulberry-render-works/rangefs/internal/access/router"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 // logPosition is an applied index that a response has shown, with its pb.Response.RecoveryCount.
@@ -72,6 +77,43 @@ func (x *exchange) setInodeRead(kind pb.ReadKind, target resolvedInode, path str
 func (x *exchange) setInodeMutation(kind pb.MutationKind, target resolvedInode, name string) *pb.Mutation {
 	x.addNameCondition(target.indexes, target.parent, target.name)
 	return x.setMutation(kind, target.Inode, name)
+}
+
+// nameClaim makes the replacements of a name wait for one lookup and one request by number. Safety does not depend on it.
+type nameClaim struct {
+	// callID is zero until the first claim.
+	callID, parent uint64
+	name           string
+	// repetitionTime is when the last lookup began.
+	repetitionTime time.Duration
+}
+
+// claimName returns once name is claimed for twice the duration of the last repetition, or that has failed.
+func (o *operation) claimName(claim *nameClaim, parent uint64, name string) {
+	if parent == 0 || o.snapshot.id != 0 || o.client.getClusterVersion() < schema.Version4 {
+		return
+	}
+	claim.callID, claim.parent, claim.name = cmp.Or(claim.callID, rand.Uint64()|1), parent, name
+	o.sendClaim(claim, 2*(o.client.clock.Now()-claim.repetitionTime)+time.Millisecond)
+}
+
+func (o *operation) releaseName(claim *nameClaim) {
+	if claim.callID != 0 {
+		o.sendClaim(claim, 0)
+	}
+}
+
+// sendClaim ignores failures: the next lookup reports them, and a claim expires.
+func (o *operation) sendClaim(claim *nameClaim, duration time.Duration) {
+	x := o.client.acquireExchange()
+	defer o.client.releaseExchange(x)
+	read := x.setRead(pb.ReadKind_READ_KIND_CLAIM_NAME, claim.parent, claim.name)
+	read.StartOffset, read.Limit = claim.callID, uint32(duration.Milliseconds())
+	if duration > 0 {
+		_ = o.execute(x)
+	} else if o.send(x, false) == nil { // The result of the call must not wait for a lost partition.
+		_, _ = o.waitForSearch(x, x.search.StartedAt()+router.SilenceTimeout)
+	}
 }
 
 // readBeforeDeletion repeats a read that has failed with cause, and returns what target had just before it lost its name, if it has been

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 const requestDelay = 40 * time.Millisecond
@@ -305,11 +304,13 @@ func TestReadlinkSucceedsBesideReplacements(t *testing.T) {
 	})
 }
 
-func TestKnownBugReplacementsStarveDistantMutation(t *testing.T) {
+func TestReplacementsDoNotStarveADistantMutation(t *testing.T) {
 	runBesideLinkReplacements(t, true, func(t *testing.T, distant user) {
-		_, err := distant.LsetAttr(t.Context(), "latest", client.AttributeChange{Fields: client.FieldUID, UID: 1000})
-		knownbug.ExpectFailure(t, "replacements-starve-distant-reader", err)
-		require.True(t, err == nil || errors.Is(err, client.ErrUnavailable), err)
+		for range 3 {
+			changed, err := distant.LsetAttr(t.Context(), "latest", client.AttributeChange{Fields: client.FieldUID, UID: 1000})
+			require.NoError(t, err)
+			require.EqualValues(t, []uint32{1000, 1}, []uint32{changed.Attributes.UID, changed.Attributes.LinkCount})
+		}
 	})
 }
 

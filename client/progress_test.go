@@ -130,7 +130,7 @@ func TestMkdirBelowSealedPartitionCompletesWithHighLatencies(t *testing.T) {
 func (f *fixture) runCallers(callerCount, callCount int, call func(u user, random *rand.Rand) error) (rate float64, longest time.Duration) {
 	users := make([]user, 4)
 	for index := range users {
-		users[index] = f.open(client.Config{Timeout: time.Hour})
+		users[index] = f.open(client.Config{Timeout: 24 * time.Hour})
 	}
 	var mutex sync.Mutex
 	var callers errgroup.Group
@@ -186,6 +186,11 @@ func TestHundredsOfContendingExchangesDoNotDeadlock(t *testing.T) {
 	runWithLatencies(t, []latencies{{time.Millisecond, time.Millisecond}}, func(_ *testing.T, f *fixture, l latencies) { f.requireFairExchanges(l, 700, 1) })
 }
 
+// The reads and the claims of one exchange take several times as long as its commits.
+func TestManyContendingExchangesKeepTheirRateOnSlowNetwork(t *testing.T) {
+	runWithLatencies(t, slowLatencies[3:], func(_ *testing.T, f *fixture, l latencies) { f.requireFairExchanges(l, 150, 1) })
+}
+
 func TestContendingExchangesCompleteWithHighLatencies(t *testing.T) {
 	runWithLatencies(t, slowLatencies, func(_ *testing.T, f *fixture, l latencies) { f.requireFairExchanges(l, *contendingCallerCount, 1) })
 }
@@ -208,14 +213,61 @@ func TestContendingMutationsOfEveryKindCompleteWithHighLatencies(t *testing.T) {
 				func() error { return u.Unlink(f.ctx, first) },
 				func() error { return u.Rmdir(f.ctx, first) },
 			}[random.IntN(9)]()
-			if slices.ContainsFunc(namespaceErrors, func(expected error) bool { return errors.Is(err, expected) }) {
-				return nil
-			}
-			return err
+			return ignoreNamespaceError(err)
 		})
 		f.t.Logf("%.3f calls/s and at most %s", rate, longest)
 		require.Less(f.t, longest, time.Duration(*contendingCallerCount)*maxCommitsPerCall*l.getCommitDuration())
 	})
+}
+
+// ignoreNamespaceError returns nil for the errnos that concurrent changes of a name cause.
+func ignoreNamespaceError(err error) error {
+	if slices.ContainsFunc(namespaceErrors, func(expected error) bool { return errors.Is(err, expected) }) {
+		return nil
+	}
+	return err
+}
+
+// All calls of a kind change one name or one inode, and most of them need several partitions.
+func TestContentionDoesNotHalveTheRateOfAnyKindOfMutation(t *testing.T) {
+	t.Parallel()
+	replace := func(f *fixture, u user, random *rand.Rand, create func(path string) error) error {
+		path := fmt.Sprintf("/%d/new%d", 2+random.IntN(2), random.Uint64())
+		return errors.Join(create(path), u.Rename(f.ctx, path, "/1/name"))
+	}
+	for kind, call := range map[string]func(f *fixture, u user, random *rand.Rand) error{
+		"mkdir and rmdir": func(f *fixture, u user, _ *rand.Rand) error {
+			return errors.Join(ignoreNamespaceError(getError(u.Mkdir(f.ctx, "/1/name", 0o755))), ignoreNamespaceError(u.Rmdir(f.ctx, "/1/name")))
+		},
+		"link and unlink": func(f *fixture, u user, random *rand.Rand) error {
+			path := fmt.Sprintf("/%d/new%d", 1+random.IntN(2), random.Uint64())
+			return errors.Join(getError(u.Link(f.ctx, "/1/file", path)), u.Unlink(f.ctx, path))
+		},
+		"change attributes": func(f *fixture, u user, _ *rand.Rand) error {
+			return errors.Join(u.Chmod(f.ctx, "/1/file", 0o600), u.SetXattr(f.ctx, "/1/file", "user.key", nil, 0))
+		},
+		"chmod of an ancestor": func(f *fixture, u user, _ *rand.Rand) error {
+			return errors.Join(getError(u.Stat(f.ctx, "/1/file")), u.Chmod(f.ctx, "/", 0o755))
+		},
+		"replace a file": func(f *fixture, u user, random *rand.Rand) error {
+			return replace(f, u, random, func(path string) error { return getError(u.Create(f.ctx, path, 0o644)) })
+		},
+		"replace a link": func(f *fixture, u user, random *rand.Rand) error {
+			return replace(f, u, random, func(path string) error { return getError(u.Symlink(f.ctx, "/0", path)) })
+		},
+		"replace a directory": func(f *fixture, u user, random *rand.Rand) error {
+			return replace(f, u, random, func(path string) error { return getError(u.Mkdir(f.ctx, path, 0o755)) })
+		},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			runWithLatencies(t, slowLatencies, func(t *testing.T, f *fixture, l latencies) {
+				u := f.open(client.Config{})
+				f.check(u.Create(f.ctx, "/3/file", 0o644))
+				require.NoError(t, u.Rename(f.ctx, "/3/file", "/1/file"))
+				f.requireFairProgress(l, *contendingCallerCount, 1, func(u user, random *rand.Rand) error { return call(f, u, random) })
+			})
+		})
+	}
 }
 
 // The reads of the ancestors outlast two of the client's requests.

@@ -48,11 +48,13 @@ func (o *operation) resolveAndApply(directory uint64, path string, policy symlin
 	defer func() { o.needsEntryParent = false }()
 	var deadline time.Duration
 	var staleInode uint64
+	var claim nameClaim
 	for staleCount, refusalCount := 0, 0; ; {
 		o.symlinkCount = 0
 		indexes := o.getIndexSnapshot()
 		entry, err := o.resolve(directory, path, policy)
 		if err != nil {
+			o.releaseName(&claim)
 			return err
 		}
 		switch err = apply(resolvedInode{entry, indexes, o.entryParent}); {
@@ -70,8 +72,13 @@ func (o *operation) resolveAndApply(directory uint64, path string, policy symlin
 				return newAbandonedError(false, errNameUnstable, nil)
 			}
 		default:
+			o.releaseName(&claim)
 			return err
 		}
+		if staleCount+refusalCount >= maxWatchRefusalCount {
+			o.claimName(&claim, o.entryParent, entry.name)
+		}
+		claim.repetitionTime = o.client.clock.Now()
 	}
 }
 

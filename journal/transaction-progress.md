@@ -14,7 +14,8 @@ for older claims while its transaction held intents and its coordinator's turn, 
 - **A request is refused only between attempts**, after a conflict, so `STATUS_RETRY` still means that nothing applied. Its ticket keeps age and claims.
 - **Wait-die.** A prepare is refused at once behind an older claim. The mutation then ends its attempt, and waits with `KeyClaim` in the queues of all its
   participants, holding nothing but claims. Claims delay only younger operations, and attempts wait only for commits and for younger intents.
-- **Waits for others are measured in transactions**: the estimate is the last transaction, or twice the last commit.
+- **Waits for others are measured in transactions**: the estimate is the last transaction, or twice the last commit. A queue also allows for the
+  [longest recent turn](bugs/contention-collapses-on-slow-network.md).
 - A step that a freeze refuses is repeated after it, and a prepare is repeated for three transactions while its participant has no leader.
 - A link whose source was replaced during its wait keeps its age for the next sequence. Without that, links took up to 119 commits among 16 callers, and with it 40.
 - The first prepare that allocates an inode keeps the short timeout, since another partition may be faster. The second gets the full one.

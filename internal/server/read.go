@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/edge"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
@@ -53,9 +54,11 @@ func (e *exchange) onReadBarrier(err error) {
 	}
 	e.barrierIndex = e.replica.getStatus().appliedIndex
 	if e.needsParentCheck() {
-		if e.exceedsFairShare() || !e.server.tasks.spawnWaiter(&e.server.clientWaiters, e.serveReadWithParentCheck) {
-			e.refuseOverloaded()
-		}
+		e.spawnRead(e.serveReadWithParentCheck)
+		return
+	}
+	if e.read.Kind == pb.ReadKind_READ_KIND_CLAIM_NAME {
+		e.spawnRead(e.serveNameClaim)
 		return
 	}
 	if e.cost <= maxInlineReadCost {
@@ -65,13 +68,25 @@ func (e *exchange) onReadBarrier(err error) {
 			return
 		}
 	}
-	isSpawned := !e.exceedsFairShare() && e.server.tasks.spawnWaiter(&e.server.clientWaiters, func(ctx context.Context) {
+	e.spawnRead(func(ctx context.Context) {
 		e.setDisposition(e.repeatUntilChecked(ctx, e.read.Inode, e.executeRead))
 		e.reply()
 	})
-	if !isSpawned {
+}
+
+// spawnRead runs serve on its own goroutine, or refuses the request if too many wait.
+func (e *exchange) spawnRead(serve func(context.Context)) {
+	if e.exceedsFairShare() || !e.server.tasks.spawnWaiter(&e.server.clientWaiters, serve) {
 		e.refuseOverloaded()
 	}
+}
+
+func (e *exchange) serveNameClaim(ctx context.Context) {
+	read := &e.read
+	if e.replica.executor.ClaimName(ctx, read.StartOffset, read.Inode, read.Path, time.Duration(read.Limit)*time.Millisecond) != partition.Done {
+		e.setDisposition(partition.Locked)
+	}
+	e.reply()
 }
 
 // repeatWhileLocked executes a read after each applied entry, until it meets no intent or ctx ends.

@@ -26,12 +26,16 @@ and the attributes are those of an instant within the call. The history now also
 Listings also accept the former attributes of an inode that survives. That was not extended to calls: the inode may have got the name again after
 a removal that was decided before the call began.
 
-A mutation cannot apply to a past instant, so it still ends with `ErrUnavailable`. So does a read of an inode that survives, or one with its contents,
-which the history lacks. docs/limits.md states that.
+A mutation cannot apply to a past instant. Nor can a read of an inode that survives, or one with its contents, which the history lacks.
+From its third refusal, such a call claims the name in the queue of the name's partition, as a transaction does, for twice the duration of its last repetition and at most 2 s.
+Younger replacements wait until the call releases the claim. The condition still decides, so a lost or expired claim costs only a repetition. It needs cluster version 4.
 
-Reporting success for a mutation of an inode that was deleted during the call was considered, since no later read by path can tell. It was not built: the trash,
-a snapshot or an open descriptor would show the inode without the confirmed change. The remaining fix is a transaction that checks the dentry and changes the inode, with a new step for each kind of mutation.
+| Option | Verdict |
+|---|---|
+| Report success for an inode that was deleted during the call | The trash, a snapshot or an open descriptor would show the inode without the confirmed change. |
+| A transaction that checks the dentry and changes the inode | A new step in the log for each kind of mutation, and no help for reads. Not built. |
+| Claim the name | Chosen. One new kind of read, and no entry. Replacements pause for about three of the distant client's round trips. |
 
 ## Test
 
-`TestReplacementsOfARemoteSymlinkDoNotStarveADistantReader`, formerly `TestKnownBugReplacementsStarveDistantReader`. `TestKnownBugReplacementsStarveDistantMutation` shows the mutation.
+`TestReplacementsOfARemoteSymlinkDoNotStarveADistantReader` and `TestReplacementsDoNotStarveADistantMutation`. Both were tests of known bugs.

@@ -285,6 +285,9 @@ const (
 	ReadKind_READ_KIND_LIST_SNAPSHOTS ReadKind = 22
 	// inode, lock_query, limit. Returns lock_sets, and has_more. It needs uid 0.
 	ReadKind_READ_KIND_LIST_LOCKS ReadKind = 23
+	// inode (a directory), path (a name), start_offset (a random id of the call), limit (milliseconds). Returns nothing, once earlier
+	// changes of the name have ended. Later ones then wait for up to limit, or until a request with a limit of zero. Cluster version 4.
+	ReadKind_READ_KIND_CLAIM_NAME ReadKind = 24
 )
 
 // Enum value maps for ReadKind.
@@ -311,6 +314,7 @@ var (
 		21: "READ_KIND_LIST_QUOTAS",
 		22: "READ_KIND_LIST_SNAPSHOTS",
 		23: "READ_KIND_LIST_LOCKS",
+		24: "READ_KIND_CLAIM_NAME",
 	}
 	ReadKind_value = map[string]int32{
 		"READ_KIND_UNSPECIFIED":          0,
@@ -334,6 +338,7 @@ var (
 		"READ_KIND_LIST_QUOTAS":          21,
 		"READ_KIND_LIST_SNAPSHOTS":       22,
 		"READ_KIND_LIST_LOCKS":           23,
+		"READ_KIND_CLAIM_NAME":           24,
 	}
 )
 
@@ -1445,7 +1450,7 @@ const file_namespace_proto_rawDesc = "" +
 	" ATTRIBUTE_FIELD_RECORD_DISCARDED\x10\x80\x10\x12)\n" +
 	"$ATTRIBUTE_FIELD_REQUIRE_NO_DISCARDED\x10\x80 \x12%\n" +
 	" ATTRIBUTE_FIELD_ABANDONED_ERASED\x10\x80@\x12\x1d\n" +
-	"\x17ATTRIBUTE_FIELD_EXTENTS\x10\x80\x80\x01*\xc8\x04\n" +
+	"\x17ATTRIBUTE_FIELD_EXTENTS\x10\x80\x80\x01*\xe2\x04\n" +
 	"\bReadKind\x12\x19\n" +
 	"\x15READ_KIND_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10READ_KIND_LOOKUP\x10\x01\x12\x1c\n" +
@@ -1468,7 +1473,8 @@ const file_namespace_proto_rawDesc = "" +
 	"\x13READ_KIND_GET_USAGE\x10\x14\x12\x19\n" +
 	"\x15READ_KIND_LIST_QUOTAS\x10\x15\x12\x1c\n" +
 	"\x18READ_KIND_LIST_SNAPSHOTS\x10\x16\x12\x18\n" +
-	"\x14READ_KIND_LIST_LOCKS\x10\x17B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\x14READ_KIND_LIST_LOCKS\x10\x17\x12\x18\n" +
+	"\x14READ_KIND_CLAIM_NAME\x10\x18B?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_namespace_proto_rawDescOnce sync.Once

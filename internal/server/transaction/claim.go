@@ -34,8 +34,8 @@ func (x *Executor) claimRemoteKeys(ctx context.Context, p *plan, deadline time.T
 		failures, reads := make([]error, len(p.shares)), make([]prefetchedReads, len(p.shares))
 		runInParallel(len(p.shares), func(index int) { reads[index], failures[index] = x.sendClaim(ctx, p, p.shares[index]) })
 		for _, remote := range p.shares {
-			if !slices.Contains(p.claimedPartitions, remote.partitionID) {
-				p.claimedPartitions = append(p.claimedPartitions, remote.partitionID)
+			if !slices.Contains(p.ticket.claimedPartitions, remote.partitionID) {
+				p.ticket.claimedPartitions = append(p.ticket.claimedPartitions, remote.partitionID)
 			}
 		}
 		if index := slices.IndexFunc(failures, func(err error) bool { return err != nil && !errors.Is(err, errConflict) }); index >= 0 {
@@ -79,7 +79,7 @@ func (x *Executor) buildClaim(claimant priority, steps []*pb.Step, duration time
 
 // releaseRemoteKeys ends the claims that no prepare has taken over. One that it misses expires.
 func (x *Executor) releaseRemoteKeys(p *plan) {
-	for _, partitionID := range p.claimedPartitions {
+	for _, partitionID := range p.ticket.claimedPartitions {
 		request := x.buildClaim(p.priority, nil, 0)
 		x.replica.Spawn(func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, abortTimeout)
@@ -87,18 +87,33 @@ func (x *Executor) releaseRemoteKeys(p *plan) {
 			_, _ = x.peers.Call(ctx, partitionID, request)
 		})
 	}
-	p.claimedPartitions = nil
+	p.ticket.claimedPartitions = nil
 }
 
 // ClaimKeys serves a pb.KeyClaim. It returns Done once the transaction has its turn, and Outdated if it must ask again.
 func (x *Executor) ClaimKeys(ctx context.Context, claim *pb.KeyClaim) partition.Disposition {
-	steps, claimant := claim.Prepare.Steps, x.takePrepareTicket(claim.Prepare)
+	return x.waitWithClaim(ctx, x.takePrepareTicket(claim.Prepare), claim.Prepare.Steps, min(time.Duration(claim.Duration), 2*maxTransactionDuration))
+}
+
+// ClaimName is ClaimKeys for a client, which looks up the name and then sends a request to the partition of its inode. callID is the
+// same in each request of that call. A duration of zero ends the claim.
+func (x *Executor) ClaimName(ctx context.Context, callID, parent uint64, name []byte, duration time.Duration) partition.Disposition {
+	var steps []*pb.Step
+	if duration > 0 {
+		steps = []*pb.Step{{Kind: pb.StepKind_STEP_KIND_CHECK_DENTRY, Inode: parent, Name: name}}
+	}
+	claimant := x.queues.takeTicket(operationID{0, callID}, priority{firstAttemptTime: x.now().UnixNano(), coordinatorID: x.partitionID})
+	return x.waitWithClaim(ctx, claimant, steps, min(duration, maxStallTimeout))
+}
+
+// waitWithClaim returns the ticket of claimant. Its claim of the keys of steps then lasts for duration.
+func (x *Executor) waitWithClaim(ctx context.Context, claimant *ticket, steps []*pb.Step, duration time.Duration) partition.Disposition {
 	defer x.queues.returnTicket(claimant, len(steps) > 0)
 	if len(steps) == 0 {
 		return partition.Done
 	}
 	claimant.awaitsRunner, claimant.hasTurn, claimant.hasOvertaken = true, false, false
-	x.queues.setStallTimeout(claimant, min(time.Duration(claim.Duration), 2*maxTransactionDuration))
+	x.queues.setStallTimeout(claimant, duration)
 	x.queues.claim(claimant, listExclusiveKeys(steps), false)
 	if !x.queues.waitForTurn(ctx, claimant, listLockedKeys(steps), x.getStallPolicy()) {
 		return partition.Outdated

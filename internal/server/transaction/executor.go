@@ -123,6 +123,7 @@ type Executor struct {
 	batches     batchTable
 	jobs        jobTable
 	predictor   predictor
+	turns       turnEstimate
 	// lookupBudget is the number of mutations for which IsDirect still looks up the name.
 	lookupBudget atomic.Int32
 	// lastDuration is the time.Duration of both phases of the last transaction that reached its decision.

@@ -172,8 +172,14 @@ func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome,
 		case !hasTurn && !p.isLocal:
 			return partition.Outcome{}, errContended
 		}
+		if p.ticket.turnTime.IsZero() && p.ticket.keys != nil && !p.isLocal {
+			p.ticket.turnTime = time.Now()
+		}
 		applied := x.replica.GetApplySignal()
 		outcome, err := x.attempt(ctx, p)
+		if err == nil && !p.ticket.turnTime.IsZero() {
+			x.turns.observeTurn(time.Since(p.ticket.turnTime))
+		}
 		if x.queues.endAttempt(p.ticket, false); isConflict(err) {
 			x.claimKeys(p)
 		}
@@ -267,7 +273,7 @@ func (x *Executor) attempt(ctx context.Context, p *plan) (outcome partition.Outc
 	} else {
 		combined := txn.combineWaiters()
 		outcome, err = txn.commit(ctx)
-		p.hasRemoteTurn, p.claimedPartitions = false, slices.DeleteFunc(p.claimedPartitions, func(partitionID uint64) bool {
+		p.hasRemoteTurn, p.ticket.claimedPartitions = false, slices.DeleteFunc(p.ticket.claimedPartitions, func(partitionID uint64) bool {
 			remote := txn.findShare(partitionID)
 			return remote != nil && remote.response != nil
 		})

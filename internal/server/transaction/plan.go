@@ -43,8 +43,6 @@ type plan struct {
 	refusesCombining bool
 	// hasRemoteTurn is set from the end of claimRemoteKeys until the next prepare.
 	hasRemoteTurn bool
-	// claimedPartitions have a claim of the mutation that no prepare has taken over.
-	claimedPartitions []uint64
 	// quotaWait is set if the last plan or proposal has met a quota that only the leader can decide.
 	quotaWait *partition.QuotaWait
 }

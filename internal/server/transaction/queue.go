@@ -21,7 +21,7 @@ import (
 const (
 	// maxTurnWait is how long one request of another partition waits for its turn. The next keeps its position.
 	maxTurnWait = minWaitTimeout / 2
-	// An operation stops waiting for a queue in which nothing has finished for twice the duration of a transaction, and for at
+	// An operation stops waiting for a queue in which nothing has finished for twice the duration of a transaction or a turn, and for at
 	// least minStallTimeout. maxStallTimeout applies while a partition may be lost.
 	minStallTimeout = 200 * time.Millisecond
 	maxStallTimeout = 2 * time.Second
@@ -100,6 +100,10 @@ type retainedState struct {
 	hasClaimedRemotely bool
 	// quotaWait is plan.quotaWait.
 	quotaWait *partition.QuotaWait
+	// turnTime is the start of the first attempt that a mutation has made with a claim.
+	turnTime time.Time
+	// claimedPartitions have a claim of the mutation that no prepare has taken over.
+	claimedPartitions []uint64
 }
 
 type queue struct {
@@ -371,7 +375,7 @@ func (t *queueTable) findPredecessor(waiter *ticket, keys []key, lastSerial uint
 }
 
 func (x *Executor) getStallPolicy() (stall stallPolicy) {
-	stall.timeout = max(2*x.estimateDuration(), minStallTimeout)
+	stall.timeout = max(2*x.estimateDuration(), 2*x.turns.getDuration(), minStallTimeout)
 	if stall.releasesAll = x.hasSilentParticipant(func(uint64) bool { return true }); stall.releasesAll {
 		stall.timeout = min(stall.timeout, maxStallTimeout)
 	}

@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
@@ -23,6 +24,35 @@ const (
 // estimateDuration returns the expected duration of both phases of a transaction.
 func (x *Executor) estimateDuration() time.Duration {
 	return min(time.Duration(max(x.lastDuration.Load(), 2*x.lastCommitDuration.Load())), maxTransactionDuration)
+}
+
+// turnMemoryFactor is how long the duration of a turn is remembered, in that duration.
+const turnMemoryFactor = 8
+
+// turnEstimate is the longest recent turn: the time from the first attempt of a queued mutation to its result. Unlike estimateDuration,
+// it includes the reads of the plans and the claims at the participants, which are most of it on a slow network.
+type turnEstimate struct {
+	mutex    sync.Mutex
+	duration time.Duration
+	expiry   time.Time
+}
+
+func (e *turnEstimate) observeTurn(duration time.Duration) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	now := time.Now()
+	if duration = min(duration, maxTransactionDuration); duration >= e.duration || now.After(e.expiry) {
+		e.duration, e.expiry = duration, now.Add(turnMemoryFactor*duration)
+	}
+}
+
+func (e *turnEstimate) getDuration() time.Duration {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if time.Now().After(e.expiry) {
+		return 0
+	}
+	return e.duration
 }
 
 // getWaitTimeout returns the age from which a conflict returns a request to its client. The next request keeps its ticket.
