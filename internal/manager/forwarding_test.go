@@ -43,3 +43,16 @@ func TestServerRegistersWhileItCannotReachTheLeader(t *testing.T) {
 		require.Len(t, c.listServers().Servers, 4)
 	})
 }
+
+func TestClientOpensAFileSystemWhileItCannotReachTheLeader(t *testing.T) {
+	runCluster(t, testcluster.Config{}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{})
+		for range 3 { // The clients begin at different managers.
+			dialed, host := c.Dial(client.Config{Timeout: 5 * time.Second})
+			c.Network.Cut(host, c.getManagerLeader().Name)
+			fileSystem, err := dialed.OpenFileSystem(t.Context(), "show")
+			require.NoError(t, err)
+			makeDirectories(t, fileSystem, host, 3)
+		}
+	})
+}

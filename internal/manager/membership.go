@@ -288,8 +288,9 @@ func (m *manager) runMembership(ctx context.Context) error {
 		}
 		var descriptor *pb.GroupDescriptor
 		var change multiraft.MemberChange
+		caughtUpIDs := m.listCaughtUpReplicas()
 		_ = m.withController(func(c *controller) error { // a follower has no change to make
-			descriptor, change = m.status.Descriptor, m.planManagerChange(c)
+			descriptor, change = m.status.Descriptor, m.planManagerChange(c, caughtUpIDs)
 			return nil
 		})
 		if change.Member == nil {
@@ -302,9 +303,20 @@ func (m *manager) runMembership(ctx context.Context) error {
 	}
 }
 
+func (m *manager) listCaughtUpReplicas() (replicaIDs []uint64) {
+	if group := m.host.GetGroup(GroupID); group != nil {
+		for _, progress := range group.GetProgress().Members {
+			if progress.IsCaughtUp {
+				replicaIDs = append(replicaIDs, progress.Member.ReplicaId)
+			}
+		}
+	}
+	return replicaIDs
+}
+
 // planManagerChange removes a member before it adds one, since a replaced member is known to be
-// gone and only raises the majority.
-func (m *manager) planManagerChange(c *controller) multiraft.MemberChange {
+// gone and only raises the majority. It skips a learner that is not among caughtUpIDs, which would block the later managers.
+func (m *manager) planManagerChange(c *controller, caughtUpIDs []uint64) multiraft.MemberChange {
 	descriptor := m.status.Descriptor
 	for _, member := range descriptor.Members {
 		if m.state.Managers[member.StoreId].GetIsRemoved() {
@@ -317,7 +329,7 @@ func (m *manager) planManagerChange(c *controller) multiraft.MemberChange {
 		}
 		if member := state.FindStore(descriptor, record.StoreId); member == nil {
 			return multiraft.MemberChange{Type: multiraft.AddLearner, Member: newManagerLearner(record)}
-		} else if member.IsLearner {
+		} else if member.IsLearner && slices.Contains(caughtUpIDs, member.ReplicaId) {
 			return multiraft.MemberChange{Type: multiraft.PromoteLearner, Member: member}
 		}
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/manager"
+	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/server"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
@@ -101,5 +104,26 @@ func TestGroupOfTwoGrowsBeforeADrainingVoterLeaves(t *testing.T) {
 		added.MemoryUsage.Store(0)
 		time.Sleep(time.Minute)
 		require.Len(t, c.listPartitions("show")[0].Replicas, 3)
+	})
+}
+
+func TestLearnerThatCannotCatchUpDoesNotBlockALaterManager(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 1}, func(t *testing.T, c cluster) {
+		stalled := c.AddManager()
+		stalled.Disk.SetFault(func(operation memorydisk.Operation, path string) error {
+			if operation == memorydisk.OperationWrite && strings.Contains(path, "checkpoint") {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		time.Sleep(5 * time.Second)
+		later := c.AddManager()
+		isVoter := func(node *testcluster.Node) bool {
+			return slices.ContainsFunc(c.listServers().Managers, func(m *pb.ManagerInfo) bool { return m.Name == node.Name && m.IsVoter })
+		}
+		c.waitUntil(10*time.Second, "the later manager votes", func() bool { return isVoter(later) })
+		require.False(t, isVoter(stalled))
+		stalled.Disk.SetFault(nil)
+		c.waitUntil(time.Minute, "the first one votes", func() bool { return isVoter(stalled) })
 	})
 }

@@ -14,7 +14,7 @@ import (
 
 // When a farm starts, every client opens a file system, and the TLS handshakes would take the leader seconds. So a follower
 // asks the leader on behalf of its clients. Those that arrive during one call share the next, so each answer is as recent
-// as a direct one. See journal/handshake-storms.md.
+// as a direct one. This also serves a client whose link to the leader is cut. See journal/handshake-storms.md.
 
 // openForwardingTimeout bounds what a silent leader adds to the client's own attempt.
 const openForwardingTimeout = 250 * time.Millisecond
@@ -54,13 +54,13 @@ type forwardedOpen struct {
 	reply *pb.ManagerReply
 }
 
-// serveGetFileSystem answers on the leader. A follower forwards the request with which a TLS client opens a file system.
+// serveGetFileSystem answers on the leader. A follower forwards the request with which a client opens a file system.
 func (m *manager) serveGetFileSystem(ctx context.Context, peer *rpc.Peer, request *pb.FileSystemRequest) (*pb.ManagerReply, error) {
 	if m.isRebuilding.Load() {
 		return m.newErrorReply(errNotLeader), nil
 	}
 	reply := m.serveOnLeader(ctx, func(ctx context.Context) (rpc.Message, error) { return m.getFileSystem(ctx, peer, request) })
-	isOpen := request.IncludesRoute && peer.IsAuthenticated() && peer.Role == rpc.RoleClient
+	isOpen := request.IncludesRoute && peer.Role == rpc.RoleClient
 	if reply.LeaderAddress == "" || !isOpen || checkAccess(peer, request.Name) != nil {
 		return reply, nil
 	}
