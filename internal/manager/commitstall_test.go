@@ -70,6 +70,38 @@ func TestLeaderRefusesWhileARebootedFollowerAwaitsTheOther(t *testing.T) {
 	})
 }
 
+// The leader sees no majority that could replace it, and one follower still hears it.
+func TestLeaderWithAFullDiskIsReplacedBesideACutLink(t *testing.T) {
+	for name, isCutFollowerBehind := range map[string]bool{"equal logs": false, "only the other follower can win": true} {
+		t.Run(name, func(t *testing.T) {
+			runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
+				if c.Network.Cut(root.leader.Name, root.followers[0].Name); isCutFollowerBehind {
+					require.NoError(t, root.createFile(t, "/missed"))
+				}
+				fillDisk(root.leader.Disk)
+				time.Sleep(4 * time.Second) // The fence of the cut follower is the first write that fails.
+				startTime := time.Now()
+				require.NoError(t, root.createFile(t, "/file"))
+				require.Less(t, time.Since(startTime), 10*time.Second)
+			})
+		})
+	}
+}
+
+// Only the last follower reaches all three writable voters.
+func TestLeaderOfFiveVotersYieldsToAFollowerThatReachesAWritableMajority(t *testing.T) {
+	runRootGroup(t, testcluster.Config{ServerCount: 5}, func(t *testing.T, c cluster, root rootGroup) {
+		root.followers[0].Kill()
+		fillDisk(root.followers[1].Disk)
+		require.NoError(t, root.createFile(t, "/stalls-the-disk"))
+		time.Sleep(6 * time.Second)
+		c.Network.Cut(root.leader.Name, root.followers[2].Name)
+		startTime := time.Now()
+		require.NoError(t, root.createFile(t, "/file"))
+		require.Less(t, time.Since(startTime), 10*time.Second)
+	})
+}
+
 func TestStartOnAFullDiskWaitsForSpace(t *testing.T) {
 	runRootGroup(t, testcluster.Config{}, func(t *testing.T, _ cluster, root rootGroup) {
 		restarted := root.followers[0]

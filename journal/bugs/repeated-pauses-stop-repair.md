@@ -10,12 +10,13 @@ With the only manager paused for 2.5 s every 5.5 s, no repair began in 83 s. Com
 
 ## Cause
 
-By reading: each [interruption](../manager-interruptions.md) discards the reports, and the leader then waits `serverTimeout` for the silent server before it repairs anything.
+Each [interruption](../manager-interruptions.md) discards the reports, and the leader then waits `serverTimeout` for the silent server before it repairs anything.
 
 ## Fix
 
-Open; none was tried. The leader could skip the wait for a server whose inherited silence already exceeds that timeout.
+A server whose inherited silence exceeds that timeout is awaited only until a majority has reported and 300 ms have passed without a further first report.
+Without that gap, a server that had returned during the pause would be repaired.
 
 ## Test
 
-`TestKnownBugRepeatedPausesStopARepair` shows it in about one run in four.
+`TestRepeatedPausesDoNotStopARepair` failed 10 of 10 runs before, and passed 40 of 40. Its predecessor showed the bug in one run of four, because its own `status` waited for the reports.

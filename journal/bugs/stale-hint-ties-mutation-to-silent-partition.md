@@ -13,6 +13,10 @@ The attempt cannot apply if the replacement preceded it. A later walk shows only
 the order is the silent one. Comparing the age of the replacement with that of the attempt would make at-most-once depend on clocks. A read before
 each mutation on a quiet connection only narrows the window, and adds a round trip to the calls of every idle client. Neither was built.
 
+A second look found one sound option. When the holder drops its copy, it could hand the edge's partition the highest sequence of every session that it has checked, and a client could later
+ask there whether its attempt is among them. That is up to 3,000 sessions in each revocation, a table to keep, and a record of sequences on the path of every create. It would still not cover
+a copy that had expired. The answer that it saves is correct, and is the one that the same call gets if the hint is current. Not built.
+
 ## Test
 
 `TestKnownBugStaleHintTiesMutationToSilentPartition`.

@@ -35,6 +35,8 @@ const (
 	queryIntervalTicks = 5
 	// A leader steps down after maxNoQuorumTicks without a live majority.
 	maxNoQuorumTicks = 4
+	// It does so after maxBlockingTicks of mayBlockAMajority, which a working disk with syncs of up to 8 s does not cause.
+	maxBlockingTicks = 30
 	// A leader on a stalled disk waits minBlockedTicks for its own write. By then the followers have
 	// reported whether their disks are slow with the same entry.
 	minBlockedTicks = 7
@@ -110,7 +112,7 @@ func (g *Group) scheduleCampaign() {
 func (g *Group) reviewElection(b *groupBatch) {
 	e := &g.election
 	if g.leaderID != raft.None {
-		if leader := g.getMember(g.leaderID); leader == nil || leader.peer.isDown() {
+		if leader := g.getMember(g.leaderID); leader == nil || leader.peer.isDown() || e.deferredVote != nil && g.canReplace(leader) {
 			e.suspectsLeader = true
 		}
 		if !e.suspectsLeader {
@@ -136,6 +138,31 @@ func (g *Group) reviewElection(b *groupBatch) {
 	}
 }
 
+// isWritable reports whether voter is live for this replica, and its disk counts toward a majority.
+func (g *Group) isWritable(voter *pb.GroupMember) bool {
+	if m := g.getMember(voter.ReplicaId); m != nil {
+		return m.peer.isLive() && !m.peer.isDiskDown.Load()
+	}
+	return !g.host.isDiskDown.Load()
+}
+
+// canReplace reports whether the disk of leader is down, and a majority without it is writable. That leader has not stepped down if
+// a cut link or its own fence hides a part of that majority from it.
+func (g *Group) canReplace(leader *member) bool {
+	return leader.peer.isDiskDown.Load() && IsQuorum(g.descriptor, g.isWritable)
+}
+
+// mayBlockAMajority reports whether this leader lacks a writable majority, which a writable follower may have over other links. That
+// takes more than three voters.
+func (g *Group) mayBlockAMajority() bool {
+	return len(g.members) > 2 && !g.host.isDiskDown.Load() && !IsQuorum(g.descriptor, g.isWritable) &&
+		slices.ContainsFunc(g.members, func(m *member) bool { return m.isVoter() && m.peer.isLive() && !m.peer.isDiskDown.Load() }) &&
+		IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
+			m := g.getMember(voter.ReplicaId)
+			return m == nil || !m.peer.isLive() || !m.peer.isDiskDown.Load()
+		})
+}
+
 // startSlowElectionTimeout runs when this replica requests or grants a vote, or grants a pre-vote.
 func (g *Group) startSlowElectionTimeout() {
 	failedTermCount := g.term - min(g.term, g.appliedTerm+1)
@@ -156,6 +183,10 @@ func (g *Group) stepVoteRequest(b *groupBatch, sender *member, m *message) {
 	switch {
 	case m.isTransferVote() && m.term > g.term && g.mayVoteFor(m):
 		// The leader of the previous term has started this election.
+	case g.leadership != nil && g.host.isDiskDown.Load() && !sender.isUnlisted:
+		g.stepDown() // The sender has found canReplace, and a heartbeat would end its campaign.
+		g.advance(b)
+		return
 	case g.leadership != nil:
 		if !sender.isUnlisted {
 			g.broadcastHeartbeat()
@@ -245,14 +276,14 @@ func (g *Group) tickLeader(b *groupBatch) {
 	g.tickReads()
 	l.readAhead.dropOldWindows()
 	g.updateRetention()
-	if l.noQuorumTicks++; g.hasLiveQuorum() {
+	if l.noQuorumTicks++; g.hasLiveQuorum() && !g.mayBlockAMajority() {
 		l.noQuorumTicks = 0
 	}
 	if l.blockedTicks++; len(g.pendingWrites) == 0 && !g.host.isDiskStalled.Load() {
 		l.blockedTicks = 0
 	}
 	isStalled := l.blockedTicks >= minBlockedTicks && g.host.isDiskStalled.Load()
-	if l.noQuorumTicks > maxNoQuorumTicks || isStalled && g.hasFasterQuorum() {
+	if l.noQuorumTicks > maxNoQuorumTicks && !g.hasLiveQuorum() || l.noQuorumTicks > maxBlockingTicks || isStalled && g.hasFasterQuorum() {
 		g.stepDown()
 		return
 	}

@@ -38,7 +38,7 @@ func (g *Group) needsTicks() bool {
 				return true
 			}
 		}
-		return !g.isIdle() || g.host.isDiskStalled.Load()
+		return !g.isIdle() || g.host.isDiskStalled.Load() || g.mayBlockAMajority()
 	case g.leaderID != raft.None:
 		return !e.isQuiescent || e.suspectsLeader
 	default:
