@@ -20,7 +20,7 @@ The mount does not know which name a call has used, so it verifies all of them, 
 the kernel resolves the path again without its cache.
 
 The call may have used another name, so the stale dentry also gets an `INVAL_ENTRY` with `EXPIRE_ONLY`. That waits for the parent's lock, which the caller of a LINK holds. So no
-request waits for it, and the name keeps failing first attempts until 2 s after the notification. A caller without a thread id fails only once for each stale name, since its retry cannot be recognized.
+request waits for it, and the name keeps failing first attempts until 2 s after the notification. The retry of a caller without a thread id cannot be recognized, so [its time decides](bugs/invisible-cached-open-is-stale.md).
 
 A rename has two more cases. If the target's lookup returns the inode of the cached source, the kernel reports success with no request, so that lookup gets an alias. And
 the kernel moves the cached inode, not the one that the servers have moved, so RENAME fails with `ESTALE` if they differ.

@@ -39,7 +39,7 @@ func (f *fileSystem) fillCreatedEntry(c call, name string, out *fuse.EntryOut, n
 		f.planCreatedFile(c, number, attributes)
 	}
 	f.fillEntry(out, number, attributes)
-	f.setCacheTimeouts(c, name, out, true, 0)
+	f.setCacheTimeouts(c, name, out, true, 0, 0)
 }
 
 func (f *fileSystem) fillAttributes(out *fuse.Attr, nodeID uint64, attributes *nodeAttributes) {

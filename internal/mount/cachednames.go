@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -18,6 +19,9 @@ import (
 // maxCachedNames bounds the reads of one verification. The kernel caches no further name of a file.
 const maxCachedNames = 8
 
+// maxWalkDelay is how long a caller without a thread id may take from the use of a cached name to its request.
+const maxWalkDelay = 10 * time.Millisecond
+
 type nameKey struct {
 	parentID uint64
 	name     string
@@ -31,8 +35,10 @@ type cachedName struct {
 	changeTime int64
 	// expiresAt is when the last path walk through the dentry has sent its request.
 	expiresAt time.Time
-	// isStale is set once the name is known to have left the inode, and isRefused once that has failed a caller without a thread id.
-	isStale, isRefused bool
+	// isStale is set once the name is known to have left the inode.
+	isStale bool
+	// refusedAt is when that has first failed a caller without a thread id.
+	refusedAt time.Time
 }
 
 // cachedNameTable keeps a name in byNodeID after another node has replaced it in byKey, since a walk may still have the former.
@@ -40,6 +46,8 @@ type cachedNameTable struct {
 	mutex    sync.Mutex
 	byKey    map[nameKey]*cachedName
 	byNodeID map[uint64][]*cachedName
+	// uncachedUntil has the names that the retry of a caller without a thread id may be resolving. It must meet no second stale one.
+	uncachedUntil map[nameKey]time.Time
 }
 
 // record precedes a reply with a timeout. It returns false if the kernel must not cache the name.
@@ -50,6 +58,10 @@ func (t *cachedNameTable) record(key nameKey, nodeID uint64, changeTime int64, t
 		t.byKey, t.byNodeID = map[nameKey]*cachedName{}, map[uint64][]*cachedName{}
 	}
 	now := time.Now()
+	if now.Before(t.uncachedUntil[key]) {
+		delete(t.byKey, key)
+		return false
+	}
 	t.removeNames(nodeID, func(known *cachedName) bool { return now.After(known.expiresAt) })
 	known := t.byKey[key]
 	if known == nil || known.nodeID != nodeID || known.isStale {
@@ -65,6 +77,18 @@ func (t *cachedNameTable) record(key nameKey, nodeID uint64, changeTime int64, t
 	}
 	known.changeTime = changeTime
 	return true
+}
+
+// suspendCaching makes record refuse key for maxReplyDelay.
+func (t *cachedNameTable) suspendCaching(key nameKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.uncachedUntil == nil {
+		t.uncachedUntil = map[nameKey]time.Time{}
+	}
+	now := time.Now()
+	maps.DeleteFunc(t.uncachedUntil, func(_ nameKey, end time.Time) bool { return now.After(end) })
+	t.uncachedUntil[key] = now.Add(maxReplyDelay)
 }
 
 // removeNames requires the mutex.
@@ -149,7 +173,7 @@ func (t *cachedNameTable) updateName(name *cachedName, change func(*cachedName))
 // isRetryOf reports whether ESTALE for the inode number would reach the program. No request ends a retry that has failed in
 // another lookup, and a path through /proc has no lookup.
 func (c call) isRetryOf(number uint64) bool {
-	return c.thread.isRetrying() && (c.threadID == 0 || c.thread.lookup.number == number || c.thread.retryLookupCount == 0 && c.thread.staleNodeID == number)
+	return c.threadID != 0 && c.thread.isRetrying() && (c.thread.lookup.number == number || c.thread.retryLookupCount == 0 && c.thread.staleNodeID == number)
 }
 
 // checkCachedNames fails with errCacheOutdated if the kernel may have reached nodeID through a name that the inode has lost. The
@@ -164,14 +188,28 @@ func (f *fileSystem) checkCachedNames(c call, nodeID uint64, changeTime int64) (
 				continue
 			}
 		}
-		if c.threadID == 0 { // The retry of such a caller is not always recognized, so only the first one fails.
-			if f.cachedNames.updateName(&name, func(known *cachedName) { known.isRefused = known.isStale }); name.isRefused {
+		if c.threadID == 0 {
+			if name.refusedAt.IsZero() {
+				f.drainWalks(&name)
+			} else if c.startedAt.After(name.refusedAt) {
 				continue
 			}
 		}
 		result = errCacheOutdated
 	}
 	return result
+}
+
+// drainWalks delays the refusal of callers without a thread id until every walk through a stale name has sent its request. A request
+// after that refusal is then a retry, which cannot be recognized otherwise, or has used another name.
+func (f *fileSystem) drainWalks(name *cachedName) {
+	waitBriefly(func() { f.loop.expireEntry(name.nameKey) })
+	time.Sleep(maxWalkDelay)
+	f.cachedNames.updateName(name, func(known *cachedName) {
+		if known.isStale && known.refusedAt.IsZero() {
+			known.refusedAt = time.Now()
+		}
+	})
 }
 
 // verifyCachedName makes the kernel look a stale name up again.
@@ -190,6 +228,9 @@ func (f *fileSystem) verifyCachedName(c call, name *cachedName, changeTime int64
 		}
 	})
 	if !hasName {
+		if c.threadID == 0 {
+			f.cachedNames.suspendCaching(name.nameKey)
+		}
 		go func() { // The notification waits for the lock of the parent, which the caller of c may hold.
 			f.loop.expireEntry(name.nameKey)
 			f.cachedNames.updateName(name, func(known *cachedName) {

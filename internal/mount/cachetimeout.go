@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"syscall"
@@ -34,11 +35,11 @@ func (f *fileSystem) getAttributeTimeout(nodeID uint64) time.Duration {
 }
 
 // setCacheTimeouts lets the kernel cache a name in the directory of c that was read age ago, and with hasAttributes its attributes.
-func (f *fileSystem) setCacheTimeouts(c call, name string, out *fuse.EntryOut, hasAttributes bool, age time.Duration) {
+// changeTime must come from the read of the name itself. For zero, the next open verifies the name.
+func (f *fileSystem) setCacheTimeouts(c call, name string, out *fuse.EntryOut, hasAttributes bool, age time.Duration, changeTime int64) {
 	if f.cacheTimeout <= age || out.NodeId&aliasMask != 0 || f.needsLookupForACL(c.nodeID) {
 		return
 	}
-	changeTime := time.Unix(int64(out.Ctime), int64(out.Ctimensec)).UnixNano()
 	if out.NodeId != 0 && !out.IsDir() && !f.isSnapshot && !f.cachedNames.record(nameKey{c.nodeID, name}, out.NodeId, changeTime, f.cacheTimeout-age) {
 		return
 	}
@@ -73,7 +74,7 @@ func (f *fileSystem) fillListedEntry(c call, out *fuse.EntryOut, page *directory
 	if isUsable {
 		f.fillEntry(out, reply.id, &attributes)
 		// A listing has no allocated bytes, and a snapshot's attributes never expire. So the first stat(2) of a file that may have a hole asks.
-		f.setCacheTimeouts(c, entry.Name(), out, !f.isSnapshot || !out.IsRegular() || attributes.Size <= holeAlignment, age)
+		f.setCacheTimeouts(c, entry.Name(), out, !f.isSnapshot || !out.IsRegular() || attributes.Size <= holeAlignment, age, entry.Attributes.ChangeTime)
 	}
 }
 
@@ -90,10 +91,12 @@ func (f *fileSystem) checkCachedInode(c call, attributes *nodeAttributes, err er
 		f.loop.invalidateInode(c.nodeID, false)
 	}
 	switch {
-	case c.isRetryOf(c.nodeID) && (c.threadID == 0 || !c.thread.lookup.isOpened):
+	case c.threadID == 0: // Its retry cannot be recognized, so only a stale name refuses it.
+		return cmp.Or(f.checkCachedNames(c, c.nodeID, attributes.ChangeTime), err)
+	case c.isRetryOf(c.nodeID) && !c.thread.lookup.isOpened:
 		return err
-	// The changes of a writer here need no retry, and that of a caller without a thread id cannot be recognized.
-	case isRemoved, isChanged && c.threadID != 0 && !f.files.find(c.nodeID).hadWriter.Load():
+	// The changes of a writer here need no retry.
+	case isRemoved, isChanged && !f.files.find(c.nodeID).hadWriter.Load():
 		return errCacheOutdated
 	}
 	return f.checkCachedNames(c, c.nodeID, attributes.ChangeTime)

@@ -71,6 +71,8 @@ type call struct {
 	thread     *threadState
 	systemCall *systemCallCache
 	role       *readerRole
+	// startedAt is set if threadID is zero.
+	startedAt time.Time
 }
 
 // isWalkRequest reports whether a plan can answer a request. Such a request has the readerRole of its call, and begins its own waits.
@@ -139,6 +141,9 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 	c := call{
 		ctx: w.ctx, caller: f.callers.getCaller(f.root, header.Caller), threadID: header.Pid, nodeID: header.NodeId &^ reservedNameAlias,
 		thread: &w.thread, systemCall: &w.systemCall, role: w.role,
+	}
+	if c.threadID == 0 {
+		c.startedAt = time.Now()
 	}
 	isWalk := isWalkRequest(header.Opcode)
 	if isWalk {

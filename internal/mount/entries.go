@@ -25,7 +25,7 @@ func (f *fileSystem) createNode(interrupt <-chan struct{}, header *fuse.InHeader
 				nodeID = f.nodes.acquire(nodeRequest{number: info.Inode, parent: c.nodeID, name: name, leavesNoReference: true}).id
 			}
 			f.fillEntry(out, nodeID, &attributes)
-			f.setCacheTimeouts(c, name, out, true, 0)
+			f.setCacheTimeouts(c, name, out, true, 0, 0)
 		}
 		return err
 	})
@@ -97,7 +97,7 @@ func (f *fileSystem) readTarget(c call, number uint64) (target string, err error
 func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) error {
 		number := in.Oldnodeid &^ aliasMask
-		if !c.thread.isRetrying() {
+		if c.threadID == 0 || !c.thread.isRetrying() {
 			if err := f.checkCachedNames(c, in.Oldnodeid, 0); err != nil {
 				return err
 			}
@@ -109,7 +109,7 @@ func (f *fileSystem) Link(interrupt <-chan struct{}, in *fuse.LinkIn, name strin
 			linked.nodeID = in.Oldnodeid
 			f.equalizeKernelSize(linked, &attributes, false, false)
 			f.fillEntry(out, in.Oldnodeid, &attributes)
-			f.setCacheTimeouts(c, name, out, true, 0)
+			f.setCacheTimeouts(c, name, out, true, 0, 0)
 		} else if errors.Is(err, syscall.ESTALE) && c.thread.isRetrying() {
 			return syscall.ENOENT // As on a local disk, when the source is deleted after its lookup.
 		}

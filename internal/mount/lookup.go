@@ -61,7 +61,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 		}
 		if err = cmp.Or(f.checkRenameTarget(c, &lookup), err); err == nil {
 			f.fillEntry(out, lookup.node.id, &attributes)
-			f.setCacheTimeouts(c, name, out, !lookup.isPending && attributes.LinkCount == lookup.attributes.LinkCount, 0)
+			f.setCacheTimeouts(c, name, out, !lookup.isPending && attributes.LinkCount == lookup.attributes.LinkCount, 0, lookup.nameChangeTime)
 			if attributes.IsDirectory() {
 				f.grantCrossing(c, header, &lookup, out)
 			}
@@ -69,7 +69,7 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 			f.withdrawNode(&lookup)
 		}
 		if lookup.number == 0 && f.cacheTimeout > 0 && errors.Is(err, syscall.ENOENT) {
-			f.setCacheTimeouts(c, name, out, false, 0) // A reply without a node caches the absence.
+			f.setCacheTimeouts(c, name, out, false, 0, 0) // A reply without a node caches the absence.
 			err = nil
 		}
 		f.replies.recordReply(lookup.parent, name, lookup.number)
@@ -215,6 +215,7 @@ func (f *fileSystem) readName(c call, lookup *lastLookup) error {
 	if lookup.number, lookup.attributes = entry.Inode, newAttributes(entry.Attributes, entry.Contents); err != nil {
 		return err
 	}
+	lookup.nameChangeTime = entry.Attributes.ChangeTime
 	switch {
 	case lookup.isRetry && entry.Attributes.Type() == inode.TypeSymlink:
 		lookup.linkTarget, err = f.readTarget(c, entry.Inode)

@@ -27,6 +27,8 @@ type lastLookup struct {
 	node             nodeReply
 	attributes       nodeAttributes
 	requestedAt      time.Time
+	// nameChangeTime is that of the inode while it had the name, or zero. attributes can be from a later read.
+	nameChangeTime int64
 	// commitCount is fileTable.commitCount before the attributes were read.
 	commitCount uint64
 	// isRetry is set if the lookup may be part of the kernel's only retry. systemCall is then its system call, or

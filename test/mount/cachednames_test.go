@@ -5,13 +5,18 @@ import (
 	"fmt"
 	"os"
 	"runtime"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -176,4 +181,61 @@ func TestListedSparseFileKeepsItsHoles(t *testing.T) {
 	require.Equal(t, listNames(t, snapshot.Directory), listNames(t, cached.Directory))
 	require.Equal(t, expected, getStatus(t, snapshot.Path("sparse")).Blocks)
 	require.Equal(t, expected, getOpenStatus(t, openFile(t, cached.Path("sparse"), os.O_RDONLY)).Blocks)
+}
+
+// readBesideReplacements opens a cached name in four threads while another mount replaces it. No open may reach a former file,
+// except one that has lasted for toleratedDuration, which the result reports.
+func readBesideReplacements(t *testing.T, cached, other string, keepsBackup bool, toleratedDuration time.Duration) error {
+	name := fmt.Sprint("scene-", keepsBackup)
+	writeFile(t, other+name, "0")
+	var publishedVersion atomic.Int64
+	var tolerated atomic.Pointer[error]
+	readVersion := func() error {
+		expected, startedAt := publishedVersion.Load(), time.Now()
+		text, err := os.ReadFile(cached + name)
+		if version, _ := strconv.ParseInt(string(text), 10, 64); err == nil && version < expected {
+			if err = fmt.Errorf("%s has version %d after the rename of %d", cached+name, version, expected); time.Since(startedAt) >= toleratedDuration {
+				tolerated.Store(&err)
+				return nil
+			}
+		}
+		return err
+	}
+	stop := startLoops(t, readVersion, readVersion, readVersion)
+	for version := int64(1); version <= 150; version++ {
+		writeFile(t, other+"new", fmt.Sprint(version))
+		if keepsBackup { // The link makes the kernel retry an open beside the rename.
+			assert.NoError(t, os.Link(other+name, fmt.Sprint(other, name, ".", version)))
+		}
+		assert.NoError(t, os.Rename(other+"new", other+name))
+		if publishedVersion.Store(version); !assert.NoError(t, readVersion()) {
+			break
+		}
+	}
+	if stop(); tolerated.Load() != nil {
+		return *tolerated.Load()
+	}
+	return nil
+}
+
+// maxWalkDelay is that of the mount.
+const maxWalkDelay = 10 * time.Millisecond
+
+func TestCachedOpensBesideReplacementsReachNoFormerFile(t *testing.T) {
+	isVisible := true
+	runWithCachedMounts(t, func(cached, other string) {
+		for _, keepsBackup := range []bool{false, true} {
+			if err := readBesideReplacements(t, cached, other, keepsBackup, maxWalkDelay); isVisible {
+				require.NoError(t, err)
+			}
+		}
+		isVisible = false
+	})
+}
+
+func TestKnownBugStalledInvisibleOpenReachesFormerFile(t *testing.T) {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	cached := f.StartMountInPIDNamespace(fileSystemName, "--data-dir", f.dataDirectory, "-o", "cache-timeout=1h")
+	knownbug.ExpectFailure(t, "invisible-cached-open-is-stale", readBesideReplacements(t, cached.Directory+"/", f.mount().Directory+"/", false, maxWalkDelay))
 }
