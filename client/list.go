@@ -135,6 +135,9 @@ func (o *operation) tryReadPage(directory resolvedInode, options ListOptions, in
 	if err := o.execute(x); err != nil {
 		return Page{}, err
 	}
+	if options.After == "" {
+		o.recordTraversal(directory.Inode, x.response.ListedParent)
+	}
 	entries, err := decodeListing(x.response.Value, options.Buffer)
 	if err != nil || len(entries) == 0 {
 		return Page{Directory: directory.Inode, Next: options.After}, err

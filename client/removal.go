@@ -24,7 +24,7 @@ const (
 	unknownRemovalID = 2
 )
 
-// recentMap keeps at least the recentGenerationSize latest values, by the number of a directory.
+// recentMap keeps at least the recentGenerationSize latest values, by the number of a directory or by hashDirectory.
 type recentMap[Value any] struct{ current, previous map[uint64]Value }
 
 func (m *recentMap[Value]) get(directory uint64) (value Value, found bool) {
@@ -74,6 +74,18 @@ type removalTable struct {
 	removals recentMap[removal]
 	// listed has the directories without a removal.
 	listed recentMap[struct{}]
+	// depths has pb.TrashEntry.removal_depth for each directory that a process has listed, by hashDirectory.
+	depths recentMap[uint32]
+}
+
+func (t *removalTable) recordDepth(directory, parent uint64, processID uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var parentDepth uint32
+	if parent != directory {
+		parentDepth, _ = t.depths.get(hashDirectory(parent, processID))
+	}
+	t.depths.put(hashDirectory(directory, processID), parentDepth+1)
 }
 
 func (t *removalTable) recordListing(directory uint64, processID uint32, now time.Duration) {
@@ -115,11 +127,15 @@ func (t *removalTable) join(mutation *pb.Mutation, subdirectory uint64, processI
 	}
 	outer.processID, outer.lastActiveAt, outer.isListed, outer.isListedByRemover, mutation.RemovalId = processID, now, false, false, outer.id
 	t.removals.put(mutation.Inode, outer)
+	key := hashDirectory(mutation.Inode, processID)
+	if mutation.RemovalDepth, found = t.depths.get(key); found {
+		t.depths.put(key, mutation.RemovalDepth)
+	}
 	t.isUsed.Store(true)
 }
 
 // recordSuccess follows a mutation that has joined a removal.
-func (t *removalTable) recordSuccess(directory uint64, id uint32, subdirectory uint64, now time.Duration) {
+func (t *removalTable) recordSuccess(directory uint64, id uint32, subdirectory uint64, processID uint32, now time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if latest, _ := t.removals.get(directory); latest.id == id {
@@ -129,6 +145,7 @@ func (t *removalTable) recordSuccess(directory uint64, id uint32, subdirectory u
 	if subdirectory != 0 {
 		t.removals.remove(subdirectory)
 		t.listed.remove(subdirectory)
+		t.depths.remove(hashDirectory(subdirectory, processID))
 	}
 }
 
@@ -136,6 +153,8 @@ func (t *removalTable) recordSuccess(directory uint64, id uint32, subdirectory u
 // It forgets a creation when a later one takes its slot.
 type creationTable struct {
 	listingCounts, keys [creationSlotCount]atomic.Uint64
+	// creators has hashDirectory of each directory in which a process has created a name.
+	creators [creationSlotCount]atomic.Uint64
 }
 
 const hashMultiplier = 0x9e3779b97f4a7c15
@@ -146,6 +165,11 @@ func hashDirectory(directory uint64, processID uint32) uint64 {
 
 func (t *creationTable) getListingCount(directory uint64, processID uint32) *atomic.Uint64 {
 	return &t.listingCounts[hashDirectory(directory, processID)>>32%creationSlotCount]
+}
+
+func (t *creationTable) getCreator(directory uint64, processID uint32) (slot *atomic.Uint64, key uint64) {
+	key = hashDirectory(directory, processID)
+	return &t.creators[key>>32%creationSlotCount], key
 }
 
 // getKey returns a slot that depends only on the name, so that a rename by any process finds it.
@@ -166,9 +190,19 @@ func (f *FileSystem) WithProcessID(processID uint32) *FileSystem {
 	return other
 }
 
+// WithRecursiveRemoval returns a handle for a caller that removes every name that it lists, in any order. If that is interrupted and
+// repeated, [FileSystem.RestoreTrash] takes both as one removal.
+func (f *FileSystem) WithRecursiveRemoval() *FileSystem {
+	other := f.WithCredentials(f.Credentials())
+	other.options.isRecursiveRemoval = true
+	return other
+}
+
 func (o *operation) recordCreation(mutation *pb.Mutation) {
 	if o.options.processID != 0 {
 		slot, key := o.creations.Load().getKey(o.options.processID, mutation.Inode, mutation.Name)
+		slot.Store(key)
+		slot, key = o.creations.Load().getCreator(mutation.Inode, o.options.processID)
 		slot.Store(key)
 	}
 }
@@ -191,6 +225,13 @@ func (o *operation) recordListing(directory uint64) {
 	o.removals.recordListing(directory, o.options.processID, o.client.clock.Now())
 }
 
+// recordTraversal follows the first page of a listing. Unknown processes have no depth, since `ls; rm FILE` would look like an rm -r.
+func (o *operation) recordTraversal(directory, parent uint64) {
+	if o.snapshot.id == 0 && parent != 0 && (o.options.processID != 0 || o.options.isRecursiveRemoval) {
+		o.removals.recordDepth(directory, parent, o.options.processID)
+	}
+}
+
 // describeRemoval sets the fields of an unlink or rmdir that its trash entry gets.
 func (o *operation) describeRemoval(mutation *pb.Mutation, subdirectory uint64) {
 	if o.client.getClusterVersion() < schema.Version4 || o.snapshot.id != 0 {
@@ -203,12 +244,22 @@ func (o *operation) describeRemoval(mutation *pb.Mutation, subdirectory uint64) 
 		}
 	}
 	o.removals.join(mutation, subdirectory, o.options.processID, o.client.clock.Now())
+	switch {
+	case o.options.isRecursiveRemoval:
+		mutation.IsRecursiveRemoval = true
+	case o.options.processID == 0:
+		mutation.RemovalDepth = 0
+	default: // A program that rotates its own files removes them in the order of an rm -r.
+		if slot, key := o.creations.Load().getCreator(mutation.Inode, o.options.processID); slot.Load() == key {
+			mutation.RemovalDepth = 0
+		}
+	}
 }
 
 // finishRemoval returns err, which is the result of a mutation in directory with removalID.
 func (o *operation) finishRemoval(directory uint64, removalID uint32, subdirectory uint64, err error) error {
 	if err == nil && removalID != 0 {
-		o.removals.recordSuccess(directory, removalID, subdirectory, o.client.clock.Now())
+		o.removals.recordSuccess(directory, removalID, subdirectory, o.options.processID, o.client.clock.Now())
 	}
 	return err
 }

@@ -13,6 +13,7 @@ type requestOptions struct {
 	includesContents, includesRemoved bool
 	umask                             uint32
 	processID                         uint32
+	isRecursiveRemoval                bool
 }
 
 type inodeGeneration struct{ number, generation uint64 }

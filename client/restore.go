@@ -269,6 +269,7 @@ func (r *restorer) selectEntries(listing TrashListing, directory *restoredDirect
 	if !r.options.Since.IsZero() {
 		firstIndex = 0
 	}
+	isInterrupted := findInterruptedRemovals(listing.Entries, firstIndex, directory.origin.removalDepth+1)
 	laterNames, laterHashes, laterHiddenHashes := make(map[string]bool, len(listing.Entries)), map[uint64]bool{}, map[uint64]bool{}
 	omittedCount := 0
 	for index, entry := range slices.Backward(listing.Entries) {
@@ -284,7 +285,7 @@ func (r *restorer) selectEntries(listing TrashListing, directory *restoredDirect
 		}
 		switch {
 		case hasLaterVersion || entry.isRestored || r.isBeforeSince(&entry):
-		case !r.options.All && (index < firstIndex || entry.isTemporary):
+		case !r.options.All && (index < firstIndex && !isInterrupted(&entry) || entry.isTemporary):
 			omittedCount++
 		case entry.isHidden:
 			failure = errHiddenTrash
@@ -300,6 +301,33 @@ func (r *restorer) selectEntries(listing TrashListing, directory *restoredDirect
 	}
 	slices.Reverse(selected)
 	return selected, failure
+}
+
+// findInterruptedRemovals returns a test for the entries before firstIndex: whether an earlier run of the removal that begins there has
+// removed them. Such a run has started at the same directory, so it has the same depth, and it has skipped no file. An rm -r proceeds
+// by name or by inode number, so a file was skipped if it precedes a removed name in both orders.
+func findInterruptedRemovals(entries []TrashEntry, firstIndex int, depth uint32) (isInterrupted func(*TrashEntry) bool) {
+	var remainingFiles []TrashEntry
+	isSelective := map[uint32]bool{}
+	if slices.ContainsFunc(entries[:firstIndex], func(entry TrashEntry) bool { return entry.removalDepth == depth }) {
+		remainingFiles = slices.DeleteFunc(slices.Clone(entries[firstIndex:]), func(entry TrashEntry) bool { return entry.isHidden || entry.Type.IsDir() })
+	}
+	compareNames := func(a, b TrashEntry) int { return cmp.Compare(a.Name, b.Name) }
+	slices.SortFunc(remainingFiles, compareNames)
+	for index := 1; index < len(remainingFiles); index++ { // Each gets the lowest number up to its name.
+		remainingFiles[index].Inode = min(remainingFiles[index].Inode, remainingFiles[index-1].Inode)
+	}
+	for _, entry := range entries[:firstIndex] {
+		if entry.removalDepth != depth {
+			continue
+		}
+		if precedingCount, _ := slices.BinarySearchFunc(remainingFiles, entry, compareNames); precedingCount > 0 && remainingFiles[precedingCount-1].Inode < entry.Inode {
+			isSelective[entry.removalID] = true
+		}
+	}
+	return func(entry *TrashEntry) bool {
+		return entry.removalDepth == depth && (entry.isRecursiveRemoval || !isSelective[entry.removalID])
+	}
 }
 
 // findRemoval returns the index in entries at which the removal of their directory began, and how many of its names they lack.

@@ -89,6 +89,118 @@ func TestSlowRemovalBesideListingsIsOneRemoval(t *testing.T) {
 	})
 }
 
+// removeNames is an rm -r of root that skips the names for which isSelected is false, and is interrupted before stopPath.
+func (f *fixture) removeNames(fileSystem *client.FileSystem, root, stopPath string, isSelected func(path string) bool) (isComplete bool) {
+	entries, err := fileSystem.ReadDir(f.ctx, root)
+	require.NoError(f.t, err)
+	for _, entry := range entries {
+		switch path := root + "/" + entry.Name(); {
+		case path == stopPath || entry.IsDir() && !f.removeNames(fileSystem, path, stopPath, isSelected):
+			return false
+		case !entry.IsDir() && isSelected(path):
+			require.NoError(f.t, fileSystem.Unlink(f.ctx, path))
+		}
+	}
+	if isSelected(root) {
+		require.NoError(f.t, fileSystem.Rmdir(f.ctx, root))
+	}
+	return true
+}
+
+func selectAll(string) bool { return true }
+
+var shotPaths = []string{"shot/", "shot/a/", "shot/a/2", "shot/a/1", "shot/a/x/", "shot/a/x/1", "shot/a/x/2", "shot/b", "shot/c/", "shot/c/1", "shot/c/2", "shot/d", "shot/e"}
+
+func TestInterruptedAndRepeatedRemovalIsOneRemoval(t *testing.T) {
+	for _, stopPaths := range [][]string{{"shot/a/2"}, {"shot/a/x/2"}, {"shot/b"}, {"shot/e"}, {"shot/a/x/1", "shot/c/2", "shot/e"}} {
+		for name, usesOtherClient := range map[string]bool{"one client": false, "other clients": true} {
+			t.Run(fmt.Sprint(name, stopPaths), func(t *testing.T) {
+				runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+					u := f.open(client.Config{})
+					f.createAll(u.FileSystem, append(shotPaths, "shot/0", "shot/00/", "shot/00/1")...)
+					// These are ls, rm of the first file, and rm -r of the first subdirectory.
+					require.NoError(t, getError(u.WithProcessID(1).ReadDir(f.ctx, "shot")))
+					require.NoError(t, u.WithProcessID(2).Unlink(f.ctx, "shot/0"))
+					f.removeNames(u.WithProcessID(3), "shot/00", "", selectAll)
+					expected := f.describeTree(u, "shot")
+					for index, stopPath := range append(stopPaths, "") {
+						remover := u
+						if time.Sleep(time.Minute); usesOtherClient {
+							remover = f.open(client.Config{})
+						}
+						f.removeNames(remover.WithProcessID(uint32(10+index)), "shot", stopPath, selectAll)
+					}
+					for _, path := range []string{"shot", "shot", "/"} {
+						require.Equal(t, 2, f.restoreAndCount(u.FileSystem, path, client.RestoreOptions{}))
+						require.Equal(t, expected, f.describeTree(u, "shot"), path)
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestRemovalsByTwoClientsInTurnAreOneRemoval(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.createAll(u.FileSystem, "shot/", "shot/c", "shot/b", "shot/d", "shot/a")
+		expected := f.describeTree(u, "shot")
+		removers := []*client.FileSystem{u.WithProcessID(1), f.open(client.Config{}).WithProcessID(1)}
+		for _, remover := range removers {
+			require.NoError(t, getError(remover.ReadDir(f.ctx, "shot")))
+		}
+		for index, name := range []string{"c", "b", "d", "a"} { // GNU rm sorts a large directory by inode number.
+			require.NoError(t, removers[index/2].Unlink(f.ctx, "shot/"+name))
+		}
+		require.NoError(t, removers[1].Rmdir(f.ctx, "shot"))
+		require.Zero(t, f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{}))
+		require.Equal(t, expected, f.describeTree(u, "shot"))
+	})
+}
+
+func TestRecursiveRemovalInAnyOrderIsContinuedByItsRepetition(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.createAll(u.FileSystem, shotPaths...)
+		expected := f.describeTree(u, "shot")
+		f.removeNames(f.open(client.Config{}).WithRecursiveRemoval(), "shot", "", func(path string) bool { return path == "shot/c/2" || path == "shot/e" })
+		f.removeNames(f.open(client.Config{}).WithProcessID(1), "shot", "", selectAll)
+		require.Zero(t, f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{}))
+		require.Equal(t, expected, f.describeTree(u, "shot"))
+	})
+}
+
+func TestSelectiveRemovalIsNoInterruptedOne(t *testing.T) {
+	for name, removeSelectively := range map[string]func(*fixture, *client.FileSystem){
+		"it skips a file": func(f *fixture, fileSystem *client.FileSystem) {
+			f.removeNames(fileSystem.WithProcessID(1), "shot", "", func(path string) bool { return path == "shot/b" || path == "shot/e" })
+		},
+		"it starts above the tree": func(f *fixture, fileSystem *client.FileSystem) {
+			f.removeNames(fileSystem.WithProcessID(1), ".", "", func(path string) bool { return path == "./shot/b" || path == "./shot/c/1" })
+		},
+		"it rotates its own files": func(f *fixture, fileSystem *client.FileSystem) {
+			f.createAll(fileSystem.WithProcessID(1), "shot/f")
+			f.removeNames(fileSystem.WithProcessID(1), "shot", "", func(path string) bool { return path == "shot/b" || path == "shot/d" })
+		},
+		"its process is unknown": func(f *fixture, fileSystem *client.FileSystem) {
+			f.removeNames(fileSystem, "shot", "", func(path string) bool { return path == "shot/b" || path == "shot/d" })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+				u := f.open(client.Config{})
+				f.createAll(u.FileSystem, shotPaths...)
+				removeSelectively(f, u.FileSystem)
+				expected := f.describeTree(u, "shot")
+				time.Sleep(time.Second)
+				f.removeNames(u.WithProcessID(2), "shot", "", selectAll)
+				require.Equal(t, 2, f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{}))
+				require.Equal(t, expected, f.describeTree(u, "shot"))
+			})
+		})
+	}
+}
+
 // No listing shows where these removals begin: each name has its own client, or the client has forgotten the directory.
 func TestRemovalWithoutAKnownStartReturnsWhole(t *testing.T) {
 	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {

@@ -31,8 +31,8 @@ type TrashEntry struct {
 	sequence    uint64
 	isRestored  bool
 	// These are those of pb.TrashEntry.
-	removalID, innerRemovalID, innerRemovalCount uint32
-	isTemporary                                  bool
+	removalID, innerRemovalID, innerRemovalCount, removalDepth uint32
+	isTemporary, isRecursiveRemoval                            bool
 	// An entry with isHidden belongs to other users, and has nameHash in place of its name and its inode.
 	isHidden bool
 	nameHash uint64
@@ -43,6 +43,7 @@ func newTrashEntry(directory uint64, entry *pb.TrashEntry) TrashEntry {
 		Directory: directory, Name: string(entry.Name), Inode: entry.Inode, Type: toFileMode(inode.Type(entry.Type).Mode()).Type(),
 		RemovalTime: time.Unix(0, entry.RemovalTime), RemoverUID: entry.RemoverUid, sequence: entry.Sequence, isRestored: entry.IsRestored,
 		removalID: entry.RemovalId, innerRemovalID: entry.InnerRemovalId, innerRemovalCount: entry.InnerRemovalCount, isTemporary: entry.IsTemporary,
+		removalDepth: entry.RemovalDepth, isRecursiveRemoval: entry.IsRecursiveRemoval,
 	}
 }
 

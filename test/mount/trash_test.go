@@ -82,3 +82,23 @@ func TestRestoreGivesARepositoryAsItWasBeforeItsRemoval(t *testing.T) {
 	f.RequireSuccess("trash", "restore", "--all", fileSystemName+":/")
 	requireText(t, "pages", m.Path("journal"))
 }
+
+// rm -i removes nothing after the end of its input, so the count of answers sets where it is interrupted.
+func TestRestoreJoinsTheRunsOfAnInterruptedRemoval(t *testing.T) {
+	f := startTinyFixture(t)
+	m, other := f.mount(), f.mount()
+	runScript(t, `cd "$1"; export GIT_CONFIG_GLOBAL=/dev/null; git init --quiet --template= shot; cd shot
+		git config user.name test; git config user.email test@example.com
+		for version in 1 2; do echo $version >scene.tmp; mv scene.tmp scene; git add scene; git commit --quiet -m $version; done
+		git branch draft; git branch --quiet -D draft; touch scene.bak; find . -name '*.bak' -delete; sleep 1`, m.Directory)
+	const describe = `cd "$1"; find shot -printf '%p %i\n' | sort`
+	expected := runScript(t, describe, m.Directory)
+	for _, directory := range []string{m.Directory, other.Directory} {
+		before := runScript(t, describe, directory)
+		runScript(t, `printf 'y\n%.0s' $(seq 16) | rm -ri "$1"/shot 2>/dev/null || test -d "$1"/shot`, directory)
+		require.NotEqual(t, before, runScript(t, describe, directory))
+	}
+	f.RequireSuccess("rm", "-r", fileSystemName+":/shot")
+	f.RequireSuccess("trash", "restore", fileSystemName+":/shot")
+	require.Equal(t, expected, runScript(t, describe, m.Directory))
+}

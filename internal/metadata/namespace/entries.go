@@ -109,6 +109,7 @@ func (p *Planner) planRemove(expectDirectory bool) syscall.Errno {
 	}
 	dentryStep := p.setDentry(removed.parentNumber, removed.name, inode.Reference{})
 	if p.operation.Version >= pb.CommandVersion_COMMAND_VERSION_4 {
+		dentryStep.RemovalDepth, dentryStep.IsRecursiveRemoval = p.operation.RemovalDepth, p.operation.IsRecursiveRemoval
 		if dentryStep.RemovalId = p.operation.RemovalId; expectDirectory {
 			dentryStep.InnerRemovalId, dentryStep.InnerRemovalCount = p.operation.InnerRemovalId, p.operation.InnerRemovalCount
 		} else {

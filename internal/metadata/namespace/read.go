@@ -133,7 +133,9 @@ func (t *Tables) list(view ReadView, caller *pb.Credentials, read *pb.Read, resp
 		errnoUnless(len(read.Path) <= inode.MaxNameLength, syscall.ENAMETOOLONG)); errno != 0 {
 		return errno
 	}
-	view.CheckEntries(read.Inode)
+	if view.CheckEntries(read.Inode); len(read.Path) == 0 {
+		response.ListedParent = directory.Parent
+	}
 	includeAttributes := read.Kind == pb.ReadKind_READ_KIND_LIST && directory.Permits(caller, inode.PermissionExecute)
 
 	var buffer keyBuffer

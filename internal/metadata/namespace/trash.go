@@ -25,7 +25,7 @@ import (
 const trashStepCount, minTrashStepSeconds = 256, 5
 
 // maxTrashEntrySize bounds an encoded pb.TrashEntry, of which only a file is temporary, and only a directory has an inner removal.
-const maxTrashEntrySize = inode.MaxNameLength + 64
+const maxTrashEntrySize = inode.MaxNameLength + 72
 
 // SetTrashRetention turns the trash off for zero seconds. Before EnableExtents it is always off.
 func (t *Tables) SetTrashRetention(seconds uint64) { t.trashRetentionSeconds = seconds }
@@ -74,6 +74,7 @@ func (t *Tables) addTrashEntry(step *pb.Step, now int64) {
 		Name: step.Name, Inode: target.Number, Type: uint32(target.Type), RemovalTime: now,
 		RemoverUid: step.RemoverUid, DirectoryUid: directory.UID, DirectoryModifyTime: directory.ModifyTime,
 		RemovalId: step.RemovalId, InnerRemovalId: step.InnerRemovalId, InnerRemovalCount: step.InnerRemovalCount, IsTemporary: step.IsTemporary,
+		RemovalDepth: step.RemovalDepth, IsRecursiveRemoval: step.IsRecursiveRemoval,
 	}
 	t.putTrashEntry(step.Inode, t.appendTrashOrder(tableTrashEntries, step.Inode), &entry)
 }
@@ -138,6 +139,7 @@ func (t *Tables) listTrash(view ReadView, caller *pb.Credentials, read *pb.Read)
 			}
 			page.HiddenEntries = append(page.HiddenEntries, &pb.HiddenTrashEntry{NameHash: inode.HashName(entry.Name), Entry: &pb.TrashEntry{
 				Sequence: entry.Sequence, RemovalTime: entry.RemovalTime, IsRestored: entry.IsRestored, RemovalId: entry.RemovalId, IsTemporary: entry.IsTemporary,
+				RemovalDepth: entry.RemovalDepth,
 			}})
 		}
 		cursor.Next()

@@ -491,12 +491,14 @@ type Mutation struct {
 	// Set by the leader of a partition with quotas: its applied index when the request arrived. Cluster version 3.
 	ArrivalIndex uint64 `protobuf:"varint,110,opt,name=arrival_index,json=arrivalIndex,proto3" json:"arrival_index,omitempty"`
 	// For an unlink or rmdir: the fields of its TrashEntry. They are omitted below cluster version 4.
-	RemovalId         uint32 `protobuf:"fixed32,16,opt,name=removal_id,json=removalId,proto3" json:"removal_id,omitempty"`
-	InnerRemovalId    uint32 `protobuf:"fixed32,17,opt,name=inner_removal_id,json=innerRemovalId,proto3" json:"inner_removal_id,omitempty"`
-	InnerRemovalCount uint32 `protobuf:"varint,18,opt,name=inner_removal_count,json=innerRemovalCount,proto3" json:"inner_removal_count,omitempty"`
-	IsTemporary       bool   `protobuf:"varint,19,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	RemovalId          uint32 `protobuf:"fixed32,16,opt,name=removal_id,json=removalId,proto3" json:"removal_id,omitempty"`
+	InnerRemovalId     uint32 `protobuf:"fixed32,17,opt,name=inner_removal_id,json=innerRemovalId,proto3" json:"inner_removal_id,omitempty"`
+	InnerRemovalCount  uint32 `protobuf:"varint,18,opt,name=inner_removal_count,json=innerRemovalCount,proto3" json:"inner_removal_count,omitempty"`
+	IsTemporary        bool   `protobuf:"varint,19,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
+	RemovalDepth       uint32 `protobuf:"varint,26,opt,name=removal_depth,json=removalDepth,proto3" json:"removal_depth,omitempty"`
+	IsRecursiveRemoval bool   `protobuf:"varint,27,opt,name=is_recursive_removal,json=isRecursiveRemoval,proto3" json:"is_recursive_removal,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Mutation) Reset() {
@@ -798,6 +800,20 @@ func (x *Mutation) GetInnerRemovalCount() uint32 {
 func (x *Mutation) GetIsTemporary() bool {
 	if x != nil {
 		return x.IsTemporary
+	}
+	return false
+}
+
+func (x *Mutation) GetRemovalDepth() uint32 {
+	if x != nil {
+		return x.RemovalDepth
+	}
+	return 0
+}
+
+func (x *Mutation) GetIsRecursiveRemoval() bool {
+	if x != nil {
+		return x.IsRecursiveRemoval
 	}
 	return false
 }
@@ -1316,7 +1332,7 @@ const file_namespace_proto_rawDesc = "" +
 	"\vCredentials\x12\x10\n" +
 	"\x03uid\x18\x01 \x01(\rR\x03uid\x12\x10\n" +
 	"\x03gid\x18\x02 \x01(\rR\x03gid\x12\x16\n" +
-	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xe3\f\n" +
+	"\x06groups\x18\x03 \x03(\rR\x06groups\"\xba\r\n" +
 	"\bMutation\x12)\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x15.rangefs.MutationKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1362,7 +1378,9 @@ const file_namespace_proto_rawDesc = "" +
 	"removal_id\x18\x10 \x01(\aR\tremovalId\x12(\n" +
 	"\x10inner_removal_id\x18\x11 \x01(\aR\x0einnerRemovalId\x12.\n" +
 	"\x13inner_removal_count\x18\x12 \x01(\rR\x11innerRemovalCount\x12!\n" +
-	"\fis_temporary\x18\x13 \x01(\bR\visTemporary\"W\n" +
+	"\fis_temporary\x18\x13 \x01(\bR\visTemporary\x12#\n" +
+	"\rremoval_depth\x18\x1a \x01(\rR\fremovalDepth\x120\n" +
+	"\x14is_recursive_removal\x18\x1b \x01(\bR\x12isRecursiveRemoval\"W\n" +
 	"\rNameCondition\x12%\n" +
 	"\x0eobserved_index\x18\x01 \x01(\x04R\robservedIndex\x12\x1f\n" +
 	"\vname_hashes\x18\x02 \x03(\aR\n" +

@@ -82,6 +82,8 @@ func (m *Mutation) CloneVT() *Mutation {
 	r.InnerRemovalId = m.InnerRemovalId
 	r.InnerRemovalCount = m.InnerRemovalCount
 	r.IsTemporary = m.IsTemporary
+	r.RemovalDepth = m.RemovalDepth
+	r.IsRecursiveRemoval = m.IsRecursiveRemoval
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -368,6 +370,12 @@ func (this *Mutation) EqualVT(that *Mutation) bool {
 		return false
 	}
 	if string(this.TargetName) != string(that.TargetName) {
+		return false
+	}
+	if this.RemovalDepth != that.RemovalDepth {
+		return false
+	}
+	if this.IsRecursiveRemoval != that.IsRecursiveRemoval {
 		return false
 	}
 	if this.OperandGeneration != that.OperandGeneration {
@@ -906,6 +914,25 @@ func (m *Mutation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xe9
+	}
+	if m.IsRecursiveRemoval {
+		i--
+		if m.IsRecursiveRemoval {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.RemovalDepth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalDepth))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.TargetName) > 0 {
 		i -= len(m.TargetName)
@@ -1632,6 +1659,12 @@ func (m *Mutation) SizeVT() (n int) {
 	l = len(m.TargetName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RemovalDepth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovalDepth))
+	}
+	if m.IsRecursiveRemoval {
+		n += 3
 	}
 	if m.OperandGeneration != 0 {
 		n += 10
@@ -2629,6 +2662,45 @@ func (m *Mutation) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.TargetName = []byte{}
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalDepth", wireType)
+			}
+			m.RemovalDepth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalDepth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecursiveRemoval", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecursiveRemoval = bool(v != 0)
 		case 45:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field OperandGeneration", wireType)

@@ -403,8 +403,10 @@ type Response struct {
 	LimitDebtNanoseconds int64 `protobuf:"varint,91,opt,name=limit_debt_nanoseconds,json=limitDebtNanoseconds,proto3" json:"limit_debt_nanoseconds,omitempty"`
 	// A lower bound of the cluster version. A server refuses a mutation with a field that it does not know. Zero below version 4.
 	ClusterVersion uint32 `protobuf:"varint,31,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For the first page of a listing: the parent of the directory. Servers of earlier releases omit it.
+	ListedParent  uint64 `protobuf:"varint,32,opt,name=listed_parent,json=listedParent,proto3" json:"listed_parent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Response) Reset() {
@@ -752,6 +754,13 @@ func (x *Response) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Response) GetListedParent() uint64 {
+	if x != nil {
+		return x.ListedParent
+	}
+	return 0
+}
+
 var File_request_proto protoreflect.FileDescriptor
 
 const file_request_proto_rawDesc = "" +
@@ -784,7 +793,7 @@ const file_request_proto_rawDesc = "" +
 	" \x01(\v2\x0f.rangefs.FreezeR\x06freeze\x12&\n" +
 	"\x04load\x18\x14 \x01(\v2\x12.rangefs.DumpChunkR\x04load\x12\x1f\n" +
 	"\vorigin_host\x18Z \x01(\tR\n" +
-	"originHost\"\x86\x0e\n" +
+	"originHost\"\xab\x0e\n" +
 	"\bResponse\x12'\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x0f.rangefs.StatusR\x06status\x12\x14\n" +
 	"\x05errno\x18\x02 \x01(\rR\x05errno\x12#\n" +
@@ -842,7 +851,8 @@ const file_request_proto_rawDesc = "" +
 	"\vclient_rule\x18Z \x01(\v2\x13.rangefs.ClientRuleR\n" +
 	"clientRule\x124\n" +
 	"\x16limit_debt_nanoseconds\x18[ \x01(\x03R\x14limitDebtNanoseconds\x12'\n" +
-	"\x0fcluster_version\x18\x1f \x01(\rR\x0eclusterVersionJ\x04\b\v\x10\fJ\x04\b\f\x10\r*\xa7\x02\n" +
+	"\x0fcluster_version\x18\x1f \x01(\rR\x0eclusterVersion\x12#\n" +
+	"\rlisted_parent\x18  \x01(\x04R\flistedParentJ\x04\b\v\x10\fJ\x04\b\f\x10\r*\xa7\x02\n" +
 	"\x06Status\x12\r\n" +
 	"\tSTATUS_OK\x10\x00\x12\x15\n" +
 	"\x11STATUS_NOT_LEADER\x10\x01\x12\x15\n" +

@@ -101,6 +101,7 @@ func (m *Response) CloneVT() *Response {
 	r.ClientRule = m.ClientRule.CloneVT()
 	r.LimitDebtNanoseconds = m.LimitDebtNanoseconds
 	r.ClusterVersion = m.ClusterVersion
+	r.ListedParent = m.ListedParent
 	if rhs := m.Attributes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -426,6 +427,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.ClusterVersion != that.ClusterVersion {
+		return false
+	}
+	if this.ListedParent != that.ListedParent {
 		return false
 	}
 	if this.IsHint != that.IsHint {
@@ -948,6 +952,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc0
 	}
+	if m.ListedParent != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ListedParent))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
 		i--
@@ -1422,6 +1433,9 @@ func (m *Response) SizeVT() (n int) {
 	}
 	if m.ClusterVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
+	}
+	if m.ListedParent != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ListedParent))
 	}
 	if m.IsHint {
 		n += 3
@@ -2961,6 +2975,25 @@ func (m *Response) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ListedParent", wireType)
+			}
+			m.ListedParent = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ListedParent |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -150,12 +150,14 @@ type Step struct {
 	NewParent    uint64 `protobuf:"varint,15,opt,name=new_parent,json=newParent,proto3" json:"new_parent,omitempty"`
 	FormerParent uint64 `protobuf:"varint,16,opt,name=former_parent,json=formerParent,proto3" json:"former_parent,omitempty"`
 	// With fills_trash: those of the TrashEntry. Cluster version 4.
-	RemovalId         uint32 `protobuf:"fixed32,17,opt,name=removal_id,json=removalId,proto3" json:"removal_id,omitempty"`
-	InnerRemovalId    uint32 `protobuf:"fixed32,18,opt,name=inner_removal_id,json=innerRemovalId,proto3" json:"inner_removal_id,omitempty"`
-	InnerRemovalCount uint32 `protobuf:"varint,19,opt,name=inner_removal_count,json=innerRemovalCount,proto3" json:"inner_removal_count,omitempty"`
-	IsTemporary       bool   `protobuf:"varint,20,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	RemovalId          uint32 `protobuf:"fixed32,17,opt,name=removal_id,json=removalId,proto3" json:"removal_id,omitempty"`
+	InnerRemovalId     uint32 `protobuf:"fixed32,18,opt,name=inner_removal_id,json=innerRemovalId,proto3" json:"inner_removal_id,omitempty"`
+	InnerRemovalCount  uint32 `protobuf:"varint,19,opt,name=inner_removal_count,json=innerRemovalCount,proto3" json:"inner_removal_count,omitempty"`
+	IsTemporary        bool   `protobuf:"varint,20,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
+	RemovalDepth       uint32 `protobuf:"varint,21,opt,name=removal_depth,json=removalDepth,proto3" json:"removal_depth,omitempty"`
+	IsRecursiveRemoval bool   `protobuf:"varint,22,opt,name=is_recursive_removal,json=isRecursiveRemoval,proto3" json:"is_recursive_removal,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Step) Reset() {
@@ -373,6 +375,20 @@ func (x *Step) GetInnerRemovalCount() uint32 {
 func (x *Step) GetIsTemporary() bool {
 	if x != nil {
 		return x.IsTemporary
+	}
+	return false
+}
+
+func (x *Step) GetRemovalDepth() uint32 {
+	if x != nil {
+		return x.RemovalDepth
+	}
+	return 0
+}
+
+func (x *Step) GetIsRecursiveRemoval() bool {
+	if x != nil {
+		return x.IsRecursiveRemoval
 	}
 	return false
 }
@@ -1605,7 +1621,7 @@ var File_transaction_proto protoreflect.FileDescriptor
 const file_transaction_proto_rawDesc = "" +
 	"\n" +
 	"\x11transaction.proto\x12\arangefs\x1a\x0econtents.proto\x1a\n" +
-	"edge.proto\x1a\vlease.proto\x1a\vusage.proto\"\xc5\a\n" +
+	"edge.proto\x1a\vlease.proto\x1a\vusage.proto\"\x9c\b\n" +
 	"\x04Step\x12%\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x11.rangefs.StepKindR\x04kind\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x12\n" +
@@ -1642,7 +1658,9 @@ const file_transaction_proto_rawDesc = "" +
 	"removal_id\x18\x11 \x01(\aR\tremovalId\x12(\n" +
 	"\x10inner_removal_id\x18\x12 \x01(\aR\x0einnerRemovalId\x12.\n" +
 	"\x13inner_removal_count\x18\x13 \x01(\rR\x11innerRemovalCount\x12!\n" +
-	"\fis_temporary\x18\x14 \x01(\bR\visTemporaryB\x17\n" +
+	"\fis_temporary\x18\x14 \x01(\bR\visTemporary\x12#\n" +
+	"\rremoval_depth\x18\x15 \x01(\rR\fremovalDepth\x120\n" +
+	"\x14is_recursive_removal\x18\x16 \x01(\bR\x12isRecursiveRemovalB\x17\n" +
 	"\x15_restored_modify_time\"_\n" +
 	"\rTransactionID\x12 \n" +
 	"\vcoordinator\x18\x01 \x01(\x04R\vcoordinator\x12\x12\n" +

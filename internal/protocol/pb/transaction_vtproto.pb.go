@@ -48,6 +48,8 @@ func (m *Step) CloneVT() *Step {
 	r.InnerRemovalId = m.InnerRemovalId
 	r.InnerRemovalCount = m.InnerRemovalCount
 	r.IsTemporary = m.IsTemporary
+	r.RemovalDepth = m.RemovalDepth
+	r.IsRecursiveRemoval = m.IsRecursiveRemoval
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -556,6 +558,12 @@ func (this *Step) EqualVT(that *Step) bool {
 		return false
 	}
 	if this.IsTemporary != that.IsTemporary {
+		return false
+	}
+	if this.RemovalDepth != that.RemovalDepth {
+		return false
+	}
+	if this.IsRecursiveRemoval != that.IsRecursiveRemoval {
 		return false
 	}
 	if this.KeepsChangeTime != that.KeepsChangeTime {
@@ -1296,6 +1304,25 @@ func (m *Step) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.IsRecursiveRemoval {
+		i--
+		if m.IsRecursiveRemoval {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.RemovalDepth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalDepth))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.IsTemporary {
 		i--
@@ -2642,6 +2669,12 @@ func (m *Step) SizeVT() (n int) {
 	if m.IsTemporary {
 		n += 3
 	}
+	if m.RemovalDepth != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RemovalDepth))
+	}
+	if m.IsRecursiveRemoval {
+		n += 3
+	}
 	if m.KeepsChangeTime {
 		n += 3
 	}
@@ -3576,6 +3609,45 @@ func (m *Step) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsTemporary = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalDepth", wireType)
+			}
+			m.RemovalDepth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalDepth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecursiveRemoval", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecursiveRemoval = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KeepsChangeTime", wireType)

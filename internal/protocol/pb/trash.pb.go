@@ -40,7 +40,7 @@ type TrashEntry struct {
 	DirectoryModifyTime int64 `protobuf:"fixed64,8,opt,name=directory_modify_time,json=directoryModifyTime,proto3" json:"directory_modify_time,omitempty"`
 	// A restored entry stays until it expires, so that a repeated restore does not take an earlier version of its name.
 	IsRestored bool `protobuf:"varint,9,opt,name=is_restored,json=isRestored,proto3" json:"is_restored,omitempty"`
-	// The next four need cluster version 4. Unless it is zero, the id is shared by the names that one removal, such as an rm -r, has
+	// The next six need cluster version 4. Unless it is zero, the id is shared by the names that one removal, such as an rm -r, has
 	// taken from the directory.
 	RemovalId uint32 `protobuf:"fixed32,10,opt,name=removal_id,json=removalId,proto3" json:"removal_id,omitempty"`
 	// For a directory with a removal_id: the removal that has emptied it, and a lower bound of its names. Zero if it was empty before,
@@ -48,9 +48,14 @@ type TrashEntry struct {
 	InnerRemovalId    uint32 `protobuf:"fixed32,11,opt,name=inner_removal_id,json=innerRemovalId,proto3" json:"inner_removal_id,omitempty"`
 	InnerRemovalCount uint32 `protobuf:"varint,12,opt,name=inner_removal_count,json=innerRemovalCount,proto3" json:"inner_removal_count,omitempty"`
 	// The program that had created this file has removed it, as a journal or a lock file.
-	IsTemporary   bool `protobuf:"varint,13,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsTemporary bool `protobuf:"varint,13,opt,name=is_temporary,json=isTemporary,proto3" json:"is_temporary,omitempty"`
+	// The count of consecutive directories, from that of the name upwards, which the remover had listed. It is zero for a remover that
+	// is unknown or has created a name in the directory.
+	RemovalDepth uint32 `protobuf:"varint,14,opt,name=removal_depth,json=removalDepth,proto3" json:"removal_depth,omitempty"`
+	// The remover has declared that it removes every name that it lists.
+	IsRecursiveRemoval bool `protobuf:"varint,15,opt,name=is_recursive_removal,json=isRecursiveRemoval,proto3" json:"is_recursive_removal,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *TrashEntry) Reset() {
@@ -174,10 +179,24 @@ func (x *TrashEntry) GetIsTemporary() bool {
 	return false
 }
 
+func (x *TrashEntry) GetRemovalDepth() uint32 {
+	if x != nil {
+		return x.RemovalDepth
+	}
+	return 0
+}
+
+func (x *TrashEntry) GetIsRecursiveRemoval() bool {
+	if x != nil {
+		return x.IsRecursiveRemoval
+	}
+	return false
+}
+
 // HiddenTrashEntry is what a restore needs to know of an entry that its caller may not list.
 type HiddenTrashEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// It has only sequence, removal_time, is_restored, removal_id and is_temporary.
+	// It has only sequence, removal_time, is_restored, removal_id, is_temporary and removal_depth.
 	Entry *TrashEntry `protobuf:"bytes,1,opt,name=entry,proto3" json:"entry,omitempty"`
 	// inode.HashName of the name.
 	NameHash      uint64 `protobuf:"fixed64,2,opt,name=name_hash,json=nameHash,proto3" json:"name_hash,omitempty"`
@@ -306,7 +325,7 @@ var File_trash_proto protoreflect.FileDescriptor
 
 const file_trash_proto_rawDesc = "" +
 	"\n" +
-	"\vtrash.proto\x12\arangefs\"\xc0\x03\n" +
+	"\vtrash.proto\x12\arangefs\"\x97\x04\n" +
 	"\n" +
 	"TrashEntry\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12\x12\n" +
@@ -325,7 +344,9 @@ const file_trash_proto_rawDesc = "" +
 	" \x01(\aR\tremovalId\x12(\n" +
 	"\x10inner_removal_id\x18\v \x01(\aR\x0einnerRemovalId\x12.\n" +
 	"\x13inner_removal_count\x18\f \x01(\rR\x11innerRemovalCount\x12!\n" +
-	"\fis_temporary\x18\r \x01(\bR\visTemporary\"Z\n" +
+	"\fis_temporary\x18\r \x01(\bR\visTemporary\x12#\n" +
+	"\rremoval_depth\x18\x0e \x01(\rR\fremovalDepth\x120\n" +
+	"\x14is_recursive_removal\x18\x0f \x01(\bR\x12isRecursiveRemoval\"Z\n" +
 	"\x10HiddenTrashEntry\x12)\n" +
 	"\x05entry\x18\x01 \x01(\v2\x13.rangefs.TrashEntryR\x05entry\x12\x1b\n" +
 	"\tname_hash\x18\x02 \x01(\x06R\bnameHash\"\xc4\x01\n" +

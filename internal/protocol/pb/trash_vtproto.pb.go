@@ -37,6 +37,8 @@ func (m *TrashEntry) CloneVT() *TrashEntry {
 	r.InnerRemovalId = m.InnerRemovalId
 	r.InnerRemovalCount = m.InnerRemovalCount
 	r.IsTemporary = m.IsTemporary
+	r.RemovalDepth = m.RemovalDepth
+	r.IsRecursiveRemoval = m.IsRecursiveRemoval
 	if rhs := m.Name; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -146,6 +148,12 @@ func (this *TrashEntry) EqualVT(that *TrashEntry) bool {
 		return false
 	}
 	if this.IsTemporary != that.IsTemporary {
+		return false
+	}
+	if this.RemovalDepth != that.RemovalDepth {
+		return false
+	}
+	if this.IsRecursiveRemoval != that.IsRecursiveRemoval {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -265,6 +273,21 @@ func (m *TrashEntry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRecursiveRemoval {
+		i--
+		if m.IsRecursiveRemoval {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.RemovalDepth != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemovalDepth))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.IsTemporary {
 		i--
@@ -510,6 +533,12 @@ func (m *TrashEntry) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InnerRemovalCount))
 	}
 	if m.IsTemporary {
+		n += 2
+	}
+	if m.RemovalDepth != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemovalDepth))
+	}
+	if m.IsRecursiveRemoval {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -826,6 +855,45 @@ func (m *TrashEntry) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsTemporary = bool(v != 0)
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RemovalDepth", wireType)
+			}
+			m.RemovalDepth = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RemovalDepth |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRecursiveRemoval", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRecursiveRemoval = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

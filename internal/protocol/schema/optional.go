@@ -8,6 +8,7 @@ func OmitLaterFields(mutation *pb.Mutation, version Version) {
 		return
 	}
 	mutation.RemovalId, mutation.InnerRemovalId, mutation.InnerRemovalCount, mutation.IsTemporary = 0, 0, 0, false
+	mutation.RemovalDepth, mutation.IsRecursiveRemoval = 0, false
 	if mutation.Change != nil {
 		mutation.Change.Tolerance, mutation.Change.TurnMilliseconds = nil, 0
 	}

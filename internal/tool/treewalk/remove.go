@@ -24,6 +24,7 @@ const (
 // is moved away meanwhile keeps its remaining entries; if that is the start, the error is ENOENT.
 // A start that is empty but unreadable is removed itself, and isComplete is then false.
 func RemoveContents(ctx context.Context, tree Tree, removedCount *atomic.Uint64) (isComplete bool, err error) {
+	tree.FileSystem = tree.FileSystem.WithRecursiveRemoval()
 	w := &walker{Tree: tree, Options: Options{NamesOnly: true}, forksPages: true}
 	recordResult := func(directory *Directory, name string, err error) error {
 		if err != nil {
