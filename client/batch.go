@@ -34,7 +34,7 @@ func (f *FileSystem) UnlinkBatch(ctx context.Context, directory uint64, paths []
 	o := f.newOperation(ctx)
 	results, parents, removalIDs := make([]error, len(paths)), make([]uint64, len(paths)), make([]uint32, len(paths))
 	o.runBatchWithHints(o.runMutations, listIndexes(len(paths)), func(index int, x *exchange) error {
-		err := o.prepareUnlink(x, directory, paths[index])
+		err := o.prepareUnlink(x, directory, paths[index], 0)
 		parents[index], removalIDs[index] = x.mutation.Inode, x.mutation.RemovalId
 		return err
 	}, func(index int, _ *exchange, err error) {

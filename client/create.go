@@ -122,8 +122,8 @@ func (o *operation) create(directory uint64, path string, node *Node) (entry Dir
 		if err := o.prepareCreate(x, directory, path, node); err != nil {
 			return err
 		}
-		if entry, err = o.executeForEntry(x, 0); err != nil {
-			o.forgetCreation(x.request.Mutation.Inode, x.request.Mutation.Name)
+		if entry, err = o.executeForEntry(x, 0); err == nil && o.options.processID != 0 && !entry.IsDir() {
+			o.creations.add(createdName{x.mutation.Inode, string(x.mutation.Name)}, entry.Inode, o.options.processID)
 		}
 		return err
 	})
@@ -146,7 +146,7 @@ func (o *operation) prepareCreate(x *exchange, directory uint64, path string, no
 	}
 	mutation := x.setMutation(pb.MutationKind_MUTATION_KIND_CREATE, last.directory, last.name)
 	mutation.Mode, mutation.Flags, mutation.Device = node.Mode&^o.options.umask|nodeType.Mode(), node.Mode&o.options.umask, node.Device
-	if o.recordCreation(mutation); nodeType == inode.TypeSymlink {
+	if nodeType == inode.TypeSymlink {
 		mutation.Value = x.storeName(node.Target)
 	}
 	if node.Initial.Fields == 0 {

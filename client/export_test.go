@@ -34,3 +34,12 @@ func ForgetRemovals(f *FileSystem) {
 		f.state.removals.join(&pb.Mutation{Inode: 1<<62 + index}, 0, 0, 0)
 	}
 }
+
+// ForgetClusterVersion makes the client act as below cluster version 4, until its next response.
+func ForgetClusterVersion(f *FileSystem) { f.state.client.clusterVersion.Store(0) }
+
+// CountCreations returns the size of the largest map of the creationTable.
+func CountCreations(f *FileSystem) int {
+	t := &f.state.creations
+	return max(len(t.byName), len(t.byInode), len(t.creators))
+}

@@ -41,8 +41,7 @@ type fileSystemState struct {
 	hints            hintTable
 	lookups          lookupTable
 	removals         removalTable
-	// creations is nil before the first WithProcessID.
-	creations atomic.Pointer[creationTable]
+	creations        creationTable
 	// walkTurn is held by the one call that walks without hints because its edges could not be verified.
 	walkTurn chan struct{}
 	acls     atomic.Pointer[aclCache]
@@ -146,6 +145,8 @@ type operation struct {
 	// hasAbandonedDeferred is set once a leader has deferred a request for the whole timeout. The later requests of a
 	// batch are still sent, but not repeated if they are deferred too.
 	hasAbandonedDeferred bool
+	// hasMetEarlierVersion is set once a server that knows no cluster version 4 has answered a mutation.
+	hasMetEarlierVersion bool
 	// isBatch is set for a call with several mutations.
 	isBatch bool
 }

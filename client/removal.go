@@ -6,7 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
@@ -19,7 +18,6 @@ const (
 	removalIdleTime = 500 * time.Millisecond
 	// recentGenerationSize bounds each of the two maps of a recentMap.
 	recentGenerationSize = 8192
-	creationSlotCount    = 4096
 	// unknownRemovalID is the inner removal of a directory whose removal has no known start. Every other id is odd.
 	unknownRemovalID = 2
 )
@@ -134,6 +132,15 @@ func (t *removalTable) join(mutation *pb.Mutation, subdirectory uint64, processI
 	t.isUsed.Store(true)
 }
 
+// recordUndescribed is for a mutation whose trash entry gets no removal, as below cluster version 4. The removal in progress
+// then has no known start.
+func (t *removalTable) recordUndescribed(directory uint64, processID uint32, now time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.removals.put(directory, removal{id: rand.Uint32() | 1, processID: processID, startedAt: now, lastActiveAt: now})
+	t.listed.remove(directory)
+}
+
 // recordSuccess follows a mutation that has joined a removal.
 func (t *removalTable) recordSuccess(directory uint64, id uint32, subdirectory uint64, processID uint32, now time.Duration) {
 	t.mutex.Lock()
@@ -149,45 +156,10 @@ func (t *removalTable) recordSuccess(directory uint64, id uint32, subdirectory u
 	}
 }
 
-// creationTable finds the files that a process removes after it has created them, with no listing of their directory in between.
-// It forgets a creation when a later one takes its slot.
-type creationTable struct {
-	listingCounts, keys [creationSlotCount]atomic.Uint64
-	// creators has hashDirectory of each directory in which a process has created a name.
-	creators [creationSlotCount]atomic.Uint64
-}
-
 const hashMultiplier = 0x9e3779b97f4a7c15
 
 func hashDirectory(directory uint64, processID uint32) uint64 {
 	return (directory*hashMultiplier + uint64(processID)) * hashMultiplier
-}
-
-func (t *creationTable) getListingCount(directory uint64, processID uint32) *atomic.Uint64 {
-	return &t.listingCounts[hashDirectory(directory, processID)>>32%creationSlotCount]
-}
-
-func (t *creationTable) getCreator(directory uint64, processID uint32) (slot *atomic.Uint64, key uint64) {
-	key = hashDirectory(directory, processID)
-	return &t.creators[key>>32%creationSlotCount], key
-}
-
-// getKey returns a slot that depends only on the name, so that a rename by any process finds it.
-func (t *creationTable) getKey(processID uint32, directory uint64, name []byte) (slot *atomic.Uint64, key uint64) {
-	key = (inode.HashName(name) ^ hashDirectory(directory, 0)) * hashMultiplier
-	return &t.keys[key>>32%creationSlotCount], (key ^ hashDirectory(directory, processID)) + t.getListingCount(directory, processID).Load()
-}
-
-// WithProcessID returns a handle for the calls of one of several processes, as a mount needs. Zero stands for an unknown one. A file
-// that the process creates and then removes, without listing its directory in between, is temporary: [FileSystem.RestoreTrash] of a
-// directory omits it.
-func (f *FileSystem) WithProcessID(processID uint32) *FileSystem {
-	if f.state.creations.Load() == nil {
-		f.state.creations.CompareAndSwap(nil, new(creationTable))
-	}
-	other := f.WithCredentials(f.Credentials())
-	other.options.processID = processID
-	return other
 }
 
 // WithRecursiveRemoval returns a handle for a caller that removes every name that it lists, in any order. If that is interrupted and
@@ -198,29 +170,12 @@ func (f *FileSystem) WithRecursiveRemoval() *FileSystem {
 	return other
 }
 
-func (o *operation) recordCreation(mutation *pb.Mutation) {
-	if o.options.processID != 0 {
-		slot, key := o.creations.Load().getKey(o.options.processID, mutation.Inode, mutation.Name)
-		slot.Store(key)
-		slot, key = o.creations.Load().getCreator(mutation.Inode, o.options.processID)
-		slot.Store(key)
-	}
-}
-
-// forgetCreation is for a name that may be that of another file, as after a rename or a failed creation.
-func (o *operation) forgetCreation(directory uint64, name []byte) {
-	if creations := o.creations.Load(); creations != nil {
-		slot, _ := creations.getKey(0, directory, name)
-		slot.Store(0)
-	}
-}
-
 func (o *operation) recordListing(directory uint64) {
 	if o.snapshot.id != 0 {
 		return
 	}
 	if o.options.processID != 0 {
-		o.creations.Load().getListingCount(directory, o.options.processID).Add(1)
+		o.creations.recordListing(creatorKey{directory, o.options.processID})
 	}
 	o.removals.recordListing(directory, o.options.processID, o.client.clock.Now())
 }
@@ -234,32 +189,33 @@ func (o *operation) recordTraversal(directory, parent uint64) {
 
 // describeRemoval sets the fields of an unlink or rmdir that its trash entry gets.
 func (o *operation) describeRemoval(mutation *pb.Mutation, subdirectory uint64) {
-	if o.client.getClusterVersion() < schema.Version4 || o.snapshot.id != 0 {
+	if o.snapshot.id != 0 {
 		return
 	}
-	if o.options.processID != 0 && mutation.Kind == pb.MutationKind_MUTATION_KIND_UNLINK {
-		slot, key := o.creations.Load().getKey(o.options.processID, mutation.Inode, mutation.Name)
-		if mutation.IsTemporary = slot.Load() == key; mutation.IsTemporary {
+	if o.client.getClusterVersion() < schema.Version4 {
+		o.removals.recordUndescribed(mutation.Inode, o.options.processID, o.client.clock.Now())
+		return
+	}
+	var isCreator bool
+	if o.options.processID != 0 {
+		if isCreator, mutation.IsTemporary = o.creations.inspectRemoval(mutation, o.options.processID); mutation.IsTemporary {
 			return
 		}
 	}
 	o.removals.join(mutation, subdirectory, o.options.processID, o.client.clock.Now())
-	switch {
-	case o.options.isRecursiveRemoval:
-		mutation.IsRecursiveRemoval = true
-	case o.options.processID == 0:
+	// A program that rotates its own files removes them in the order of an rm -r.
+	if mutation.IsRecursiveRemoval = o.options.isRecursiveRemoval; !mutation.IsRecursiveRemoval && (isCreator || o.options.processID == 0) {
 		mutation.RemovalDepth = 0
-	default: // A program that rotates its own files removes them in the order of an rm -r.
-		if slot, key := o.creations.Load().getCreator(mutation.Inode, o.options.processID); slot.Load() == key {
-			mutation.RemovalDepth = 0
-		}
 	}
 }
 
 // finishRemoval returns err, which is the result of a mutation in directory with removalID.
 func (o *operation) finishRemoval(directory uint64, removalID uint32, subdirectory uint64, err error) error {
-	if err == nil && removalID != 0 {
-		o.removals.recordSuccess(directory, removalID, subdirectory, o.options.processID, o.client.clock.Now())
+	if err != nil || removalID == 0 {
+		return err
 	}
-	return err
+	if o.removals.recordSuccess(directory, removalID, subdirectory, o.options.processID, o.client.clock.Now()); o.hasMetEarlierVersion {
+		o.removals.recordUndescribed(directory, o.options.processID, o.client.clock.Now())
+	}
+	return nil
 }

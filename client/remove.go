@@ -31,10 +31,9 @@ func (f *FileSystem) UnlinkExpected(ctx context.Context, directory uint64, path 
 	return wrapPathError("unlink", path, o.runWithHints(func() error {
 		x := o.client.acquireExchange()
 		defer o.client.releaseExchange(x)
-		if err := o.prepareUnlink(x, directory, path); err != nil {
+		if err := o.prepareUnlink(x, directory, path, expectedNumber); err != nil {
 			return err
 		}
-		x.mutation.ExpectedRemovedInode = expectedNumber
 		return o.finishRemoval(x.mutation.Inode, x.mutation.RemovalId, 0, o.executeRetaining(x, retainedNumber))
 	}))
 }
@@ -47,13 +46,14 @@ func (f *FileSystem) WithProtectedInodes(numbers []uint64) *FileSystem {
 	return protected
 }
 
-func (o *operation) prepareUnlink(x *exchange, directory uint64, path string) error {
+func (o *operation) prepareUnlink(x *exchange, directory uint64, path string, expectedNumber uint64) error {
 	last, err := o.resolveParent(directory, path)
 	switch {
 	case err != nil:
 		return err
 	case last.isOrdinary():
 		x.setMutation(pb.MutationKind_MUTATION_KIND_UNLINK, last.directory, last.name).ProtectedInodes = o.protectedInodes
+		x.mutation.ExpectedRemovedInode = expectedNumber
 		o.describeRemoval(&x.mutation, 0)
 		return nil
 	case last.isSpecial():

@@ -65,8 +65,8 @@ func (o *operation) rename(oldDirectory uint64, oldPath string, newDirectory uin
 	} else if options.Exchange {
 		mutation.Flags = renameExchange
 	}
-	o.forgetCreation(mutation.Inode, mutation.Name)
-	o.forgetCreation(mutation.NewParent, mutation.NewName)
+	o.creations.forgetName(mutation.Inode, mutation.Name)
+	o.creations.forgetName(mutation.NewParent, mutation.NewName)
 	mutation.ExpectedRemovedInode, mutation.ProtectedInodes = options.ExpectedInode, o.protectedInodes
 	return o.executeRetaining(x, options.RetainInode)
 }

@@ -268,6 +268,7 @@ func (o *operation) waitForSearch(x *exchange, deadline time.Duration) (router.O
 		}
 		c.pinCluster(o.ctx, outcome.Address)
 		c.observeClusterVersion(x.response.ClusterVersion)
+		o.hasMetEarlierVersion = o.hasMetEarlierVersion || x.isMutation() && x.response.Status == pb.Status_STATUS_OK && x.response.ClusterVersion == 0
 		c.observeManagersHash(o.id, outcome.Address, x.response.ManagersHash)
 		o.observeResponse(x.entry.PartitionId, outcome.Address, &x.response, x.search.StartedAt())
 	}

@@ -239,6 +239,46 @@ func TestRestoreOfADirectoryOmitsTemporaryFiles(t *testing.T) {
 	})
 }
 
+func TestJournalStaysTemporaryOnABusyClient(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		const journalCount, otherCount = 64, 600
+		u := f.open(client.Config{})
+		var numbers []uint64
+		f.createAll(u.FileSystem, "shot/", "frames/")
+		for index := range journalCount {
+			numbers = append(numbers, f.check(u.WithProcessID(1).Create(f.ctx, fmt.Sprint("shot/journal", index), 0o644)).Inode)
+		}
+		for index := range otherCount {
+			numbers = append(numbers, f.check(u.WithProcessID(uint32(1+index)).Create(f.ctx, fmt.Sprint("frames/", index), 0o644)).Inode)
+		}
+		for index := range journalCount {
+			require.NoError(t, u.WithProcessID(1).Unlink(f.ctx, fmt.Sprint("shot/journal", index)))
+		}
+		require.Equal(t, journalCount, f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{}))
+		for _, number := range numbers {
+			u.ForgetCreation(number)
+		}
+		require.Zero(t, client.CountCreations(u.FileSystem))
+	})
+}
+
+func TestRemovalDuringAnUpgradeReturnsWhole(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.createAll(u.FileSystem, "shot/", "shot/a", "shot/b", "shot/sub/", "shot/sub/a")
+		expected := f.describeTree(u, "shot")
+		for _, path := range []string{"shot/a", "shot/sub/a"} {
+			client.ForgetClusterVersion(u.FileSystem)
+			require.NoError(t, u.Unlink(f.ctx, path))
+		}
+		require.NoError(t, u.Unlink(f.ctx, "shot/b"))
+		require.NoError(t, u.Rmdir(f.ctx, "shot/sub"))
+		require.NoError(t, u.Rmdir(f.ctx, "shot"))
+		require.Zero(t, f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{}))
+		require.Equal(t, expected, f.describeTree(u, "shot"))
+	})
+}
+
 func TestFileThatReplacesATemporaryOneIsRestored(t *testing.T) {
 	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})

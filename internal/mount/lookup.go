@@ -300,6 +300,7 @@ func (f *fileSystem) Forget(nodeID, lookupCount uint64) {
 	if f.inodes.forgetLookups(nodeID, lookupCount) {
 		f.linkTargets.remove(nodeID &^ aliasMask)
 		f.created.remove(nodeID)
+		f.root.ForgetCreation(nodeID)
 		f.removed.remove(nodeID)
 		f.acls.remove(nodeID)
 		f.cachedNames.forgetNode(nodeID)
