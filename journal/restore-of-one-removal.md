@@ -40,13 +40,48 @@ An independent tester found four ways to a partial tree and one to a rolled-back
 | Threads, and a listing by any thread cleared the mark of a temporary file | `ls` during a transaction brought the journal back. | Processes, and only the creator's listing. |
 | All hidden callers were one thread | Their ordinary files counted as temporary. | They have no temporary files. |
 
+## Interrupted and concurrent removals
+
+An `rm -r` that was interrupted and repeated was two removals, and two mounts that ran it at once made one each. The restore took only the last. This page had claimed that nothing tells the
+first run from `ls; rm FILE`. Something does: there the process that lists is not the one that removes.
+
+| Signal | Result |
+|---|---|
+| The runs are close in time | Not built. A repetition can come the next morning, and `rm FILE` a second before. |
+| The exit status or the command line of the remover | Not built. FUSE has neither, and a run also ends with its machine. |
+| An unlink of the last run gave `ENOENT` | Not built. It misses an interruption, and the kernel's lookup usually fails before the unlink. |
+| The directory did not change between the runs | Not built. The usual reason to repeat `rm -r` is a job that still writes there. |
+| The remover itself has listed the directory | Not enough: `git branch -D` does, and so does a nightly `find -delete` from the root. |
+| It has listed the same chain of directories as the last run, and skipped no file | Chosen. |
+
+Each entry has a *depth*: the count of consecutive directories, from its own upwards, which its remover had listed. The first page of a listing names the parent for that. Two runs from the same
+top directory have equal depths everywhere, also in a subdirectory that only one of them reached, so each directory decides by itself, and a resumed restore decides alike.
+
+A run has skipped a file if the last run removed one that precedes one of its names both by name and by inode number. GNU `rm` sorts a directory of over 10,000 entries by inode number, and a file that
+was created between the runs usually has a higher one. A skipped subdirectory is no evidence, since `rm -r` goes on after one that it may not change. `rangefs rm -r` has several pages in flight, and so
+declares itself instead. A process that has created a file in the directory gets no depth, or the restore would bring back every checkpoint that it had rotated.
+
+The measurement used two mounts, and trees with SQLite in two journal modes, Git after `gc`, saves by rename, and earlier removals by `rm`, `rm -r` and `find -delete`. One or two of `rm -rf`, `find -delete`,
+`shutil.rmtree` and `rangefs rm -r` were killed at a random time, one to three times, before one or two of them finished. Two restores then overlapped, and in every second round the first was killed.
+
+| | Trees that differ | Rounds with a partly removed tree |
+|---|---|---|
+| Before | 22 of 30 | 20 |
+| Now | 0 of 90 | 67 |
+
+## Exact records of creations
+
+The creations were in a hashed table of 4,096 slots, so that 3,000 creates by other processes unmarked 6 of 10 open journals. A larger table, or one for each process, only moves that limit: one transaction can
+span an import of any size. A record now lasts until the kernel forgets the inode, which it cannot while the file is open.
+
 ## Cost
 
-5 bytes in each trash entry, and 11 more for a directory. An rmdir takes one more lookup, because the client needs the directory's inode number.
+5 to 9 bytes in each trash entry, and 11 more for a directory. A mount keeps three small map entries at most for each file that it has created and the kernel caches. An rmdir takes one more lookup, because the client needs the directory's inode number.
 Each response states the cluster version in 3 bytes, since a server of version 3 refuses a mutation with an unknown field. A mount reads the status of each new thread of root too, for its process id.
 
 ## Limits
 
-- An interrupted `rm -r` and its repetition are two removals. Nothing tells the first from `ls; rm FILE`.
-- Callers that the mount cannot see count as one process. A listing by one of them ends the stalled removal of another, and their journals are not marked.
-- Two clients that empty one directory together count from the start of the one that removes it.
+- A selective remover that starts at the same directory, and takes only the first files of some directory, makes the calls of an interrupted `rm -r`. Its names return.
+- A remover on a mount that works on one directory with several threads can leave gaps when it is interrupted. That run stays a removal of its own.
+- A restore does not notice that the trash has lost names of an earlier run, except in the directories which that run removed.
+- Callers that the mount cannot see count as one process. A listing by one of them ends the stalled removal of another, their journals are not marked, and their runs are not joined.
