@@ -227,7 +227,8 @@ func (r *restorer) restoreChildren(task *forkjoin.Task, directory restoredDirect
 	if err != nil {
 		return r.reportOutcome(RestoreOutcome{Path: directory.path, Err: err})
 	}
-	selected, failure := r.selectEntries(listing, &directory)
+	selected, missingCount, failure := r.selectEntries(listing, &directory)
+	var liveCount int
 	hasRestoredDirectory := slices.ContainsFunc(listing.Entries, func(entry TrashEntry) bool { return entry.isRestored && (entry.isHidden || entry.Type.IsDir()) })
 	if !directory.wasRemoved || hasRestoredDirectory && !r.options.DryRun {
 		origins, selectedDirectories := indexDirectories(listing.Entries), indexDirectories(selected)
@@ -235,10 +236,18 @@ func (r *restorer) restoreChildren(task *forkjoin.Task, directory restoredDirect
 			if err != nil {
 				return r.reportOutcome(RestoreOutcome{Path: directory.path, Err: err})
 			}
+			liveCount++
 			if _, isSelected := selectedDirectories[child.Inode]; child.IsDir() && !isSelected {
 				r.forkLiveDirectory(task, directory, child, origins)
 			}
 		}
+	}
+	// An earlier restore may have brought back the missing names before their entries left the trash.
+	if !directory.wasRemoved {
+		missingCount = min(missingCount, int(directory.origin.innerRemovalCount)-len(selected)-liveCount)
+	}
+	if missingCount > 0 && failure == nil {
+		failure = fmt.Errorf("%d of its names have left the trash: %w", missingCount, syscall.ENOENT)
 	}
 	if len(selected) > 0 {
 		directory.firstSequence = selected[0].sequence
@@ -260,11 +269,12 @@ func (r *restorer) restoreChildren(task *forkjoin.Task, directory restoredDirect
 	return nil
 }
 
-// selectEntries returns the entries to restore, in the order of their removal, and why any other that was asked for cannot return.
-func (r *restorer) selectEntries(listing TrashListing, directory *restoredDirectory) (selected []TrashEntry, failure error) {
+// selectEntries returns the entries to restore, in the order of their removal, the count of those that the trash lacks, and why any
+// other that was asked for cannot return.
+func (r *restorer) selectEntries(listing TrashListing, directory *restoredDirectory) (selected []TrashEntry, missingCount int, failure error) {
 	firstIndex, missingCount := findRemoval(listing.Entries, &directory.origin)
-	if missingCount > 0 && directory.wasRemoved && (firstIndex == len(listing.Entries) || !r.isBeforeSince(&listing.Entries[firstIndex])) {
-		failure = fmt.Errorf("%d of its names have left the trash: %w", missingCount, syscall.ENOENT)
+	if r.isBeforeSince(&directory.origin) || firstIndex < len(listing.Entries) && r.isBeforeSince(&listing.Entries[firstIndex]) {
+		missingCount = 0
 	}
 	if !r.options.Since.IsZero() {
 		firstIndex = 0
@@ -300,7 +310,7 @@ func (r *restorer) selectEntries(listing TrashListing, directory *restoredDirect
 		r.options.ReportOmitted(omittedCount)
 	}
 	slices.Reverse(selected)
-	return selected, failure
+	return selected, missingCount, failure
 }
 
 // findInterruptedRemovals returns a test for the entries before firstIndex: whether an earlier run of the removal that begins there has

@@ -304,8 +304,12 @@ func TestRestoreFailsIfNamesOfTheRemovalHaveLeftTheTrash(t *testing.T) {
 		require.NoError(t, u.PurgeTrash(f.ctx))
 		require.NoError(t, u.Unlink(f.ctx, "shot/kept"))
 		require.NoError(t, u.Rmdir(f.ctx, "shot"))
-		require.ErrorContains(t, u.RestoreTrash(f.ctx, "shot", client.RestoreOptions{}), "1 of its names have left the trash")
-		f.check(u.Stat(f.ctx, "shot/kept"))
+		for range 2 {
+			require.ErrorContains(t, u.RestoreTrash(f.ctx, "shot", client.RestoreOptions{}), "1 of its names have left the trash")
+			f.check(u.Stat(f.ctx, "shot/kept"))
+		}
+		f.createAll(u.FileSystem, "shot/purged")
+		require.NoError(t, u.RestoreTrash(f.ctx, "shot", client.RestoreOptions{}))
 	})
 }
 
