@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
@@ -18,7 +17,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/server"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -322,20 +320,18 @@ func TestTrashIsOutsideTheInodeQuota(t *testing.T) {
 	})
 }
 
-func TestKnownBugFullServerEmptiesTheTrash(t *testing.T) {
+func TestFullServerKeepsTheLatestRemovals(t *testing.T) {
 	config := testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}
 	runWithCluster(t, config, client.FileSystemOptions{OpenPartitions: 1}, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})
 		f.check(u.Create(f.ctx, "frame", 0o644))
 		require.NoError(t, u.Unlink(f.ctx, "frame"))
-		require.Len(t, f.listTrashNames(u.FileSystem, "/"), 1)
-		f.Servers()[0].MemoryUsage.Store(92 << 30)
-		time.Sleep(5 * time.Second)
-		var violation error
-		if len(f.listTrashNames(u.FileSystem, "/")) == 0 {
-			violation = errors.New("a file has left the trash 5 s after its removal")
+		for _, percent := range []uint64{92, 97} {
+			f.Servers()[0].MemoryUsage.Store(percent << 30)
+			time.Sleep(time.Minute)
+			require.ErrorIs(t, getError(u.Create(f.ctx, "new", 0o644)), syscall.ENOSPC)
+			require.Len(t, f.listTrashNames(u.FileSystem, "/"), 1)
 		}
-		knownbug.RequireFailure(t, "full-server-empties-trash", violation)
 	})
 }
 
@@ -344,11 +340,13 @@ func TestLackOfMemoryOnAFollowerPurgesTheOldestTrash(t *testing.T) {
 	config := testcluster.Config{Server: server.Config{MemoryLimit: 100 * percentBytes}}
 	runWithCluster(t, config, client.FileSystemOptions{OpenPartitions: 1}, func(t *testing.T, f *fixture) {
 		u := f.open(client.Config{})
+		var latestName string
 		for index, node := range f.Servers() {
 			names := generateNames(fmt.Sprint("frame", index), fileCount)
 			f.requireCreated(u.CreateBatch(f.ctx, client.RootInode, getCreateRequests(names)))
 			u.UnlinkBatch(f.ctx, client.RootInode, names)
 			all := f.listTrashNames(u.FileSystem, "/")
+			latestName = all[len(all)-1]
 			listAtUsage := func(percent uint64) []string {
 				node.MemoryUsage.Store(percent * percentBytes)
 				time.Sleep(time.Second)
@@ -363,6 +361,12 @@ func TestLackOfMemoryOnAFollowerPurgesTheOldestTrash(t *testing.T) {
 			require.Equal(t, all[len(all)-len(remaining):], remaining)
 		}
 		f.Servers()[0].MemoryUsage.Store(92 * percentBytes)
+		time.Sleep(2 * time.Second)
+		require.Contains(t, f.listTrashNames(u.FileSystem, "/"), latestName)
+		list, err := f.Admin.ListServers(f.ctx)
+		require.NoError(t, err)
+		require.LessOrEqual(t, list.Servers[0].Memory.TrashBytes, uint64(percentBytes), "removals must free memory")
+		f.Servers()[0].MemoryUsage.Store(100 * percentBytes)
 		time.Sleep(time.Second)
 		require.Empty(t, f.listTrashNames(u.FileSystem, "/"))
 	})

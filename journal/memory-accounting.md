@@ -60,6 +60,20 @@ a restore, a restart and a repair. The highest resident size was 307 MiB, and no
 
 That short form at first read one heartbeat 1.5 s after the churn, and failed 2 of 24 runs. A follower applies a purge up to 300 ms late, and the heartbeat was a second old. It now waits for the budget.
 
+## What the limit still refuses
+
+Four behaviours were listed as open bugs. Two had a part that the limit does not require, which is fixed: a full server [emptied the trash](bugs/full-server-empties-trash.md), and
+[ended dumps that kept no page](bugs/dump-fails-at-memory-limit.md). The rest follows from three requirements: a replica holds its whole partition in memory, every voter gets every entry, and no server passes its limit.
+
+| Behaviour | Why no server can avoid it | Why only live data or a held cut causes it |
+|---|---|---|
+| The trash is shorter than its retention | Removals have no bound, and the memory has. The alternative is to refuse removals. | The budget depends on live and undo rows alone, apart from the guard and an arriving replica. |
+| A full follower makes creates fail | It must store each create. It could stop following instead, but a replica that cannot hold the state never catches up. The partition would have two copies, and stop at the next fault, deletions included. A create in another partition still adds its dentry here. | The state leaves out transient uses up to 96%, and the trash is purged first. The managers move replicas away from 80%. With a server that has room, creates resume within 15 s. |
+| A voter without the memory for a snapshot stops a partition that has lost another voter | A commit needs that voter, which cannot hold the state. Nor can a purge or a change of members commit. Taking the snapshot gets the server killed, with all its other partitions. | It first evicts views and cuts, purges the trash of its other partitions, and may use the whole limit. While the partition has a majority, the managers replace it after the repair delay. |
+| A dump fails if its servers reach the limit | A cut needs the old version of each changed page, and the changes have no bound. One of the cut, the changes or the limit must end, and a dump may fail no call. | It fails only if every replica of a partition has dropped its cut, at 95% or more. |
+
+A design that keeps cuts or the trash on disk would relax the first requirement. It was not built.
+
 ## Cost
 
 - On a server with little live data the trash is smaller: 135 MiB of nominal size under a limit of 384 MiB, where it had 141 to 152. With the live data of the sizing, it is about equal by calculation.
@@ -70,4 +84,3 @@ That short form at first read one heartbeat 1.5 s after the churn, and failed 2 
 
 - Names and inodes still leave separately, since they are in different partitions.
 - Catching up by the log reserves nothing. The log that a leader retains bounds it.
-- The report of a shortened trash is in a server's memory. After its restart it returns with the next purge.

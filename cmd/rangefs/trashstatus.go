@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -15,18 +16,24 @@ type shortenedTrashDocument struct {
 	FileSystem       string `json:"file_system"`
 	KeptSeconds      uint64 `json:"kept_seconds"`
 	RetentionSeconds uint64 `json:"retention_seconds"`
-	// Server is the one whose budget has caused the latest purge.
+	// Server is the one of those that report it whose trash is nearest to its budget.
 	Server           string `json:"server"`
 	TrashBudgetBytes uint64 `json:"trash_budget_bytes"`
 }
 
 func buildShortenedTrashDocuments(servers []*pb.ServerInfo) []shortenedTrashDocument {
 	shortest := map[string]shortenedTrashDocument{}
-	for _, server := range servers {
+	getRoom := func(server *pb.ServerInfo) int64 {
+		return int64(server.Memory.GetTrashBudgetBytes() - server.Memory.GetTrashBytes())
+	}
+	for _, server := range slices.SortedStableFunc(slices.Values(servers), func(a, b *pb.ServerInfo) int { return cmp.Compare(getRoom(a), getRoom(b)) }) {
 		for _, trash := range server.Memory.GetShortenedTrashes() {
-			if other, found := shortest[trash.FileSystem]; !found || trash.KeptSeconds < other.KeptSeconds {
-				shortest[trash.FileSystem] = shortenedTrashDocument{trash.FileSystem, trash.KeptSeconds, trash.RetentionSeconds, server.Name, server.Memory.TrashBudgetBytes}
+			document, found := shortest[trash.FileSystem]
+			if !found {
+				document = shortenedTrashDocument{trash.FileSystem, trash.KeptSeconds, trash.RetentionSeconds, server.Name, server.Memory.TrashBudgetBytes}
 			}
+			document.KeptSeconds = min(document.KeptSeconds, trash.KeptSeconds)
+			shortest[trash.FileSystem] = document
 		}
 	}
 	documents := []shortenedTrashDocument{}

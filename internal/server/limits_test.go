@@ -20,7 +20,6 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/server"
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
 )
@@ -323,7 +322,7 @@ func TestDumpHoldsNoDeletedPagesAtTheMemoryLimit(t *testing.T) {
 	const fileCount, valueSize = 200, 64 << 10
 	for fullServerCount, expected := range map[int]error{2: nil, 3: client.ErrUnavailable} {
 		synctest.Test(t, func(t *testing.T) {
-			ctx, config := t.Context(), testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}
+			ctx, config := t.Context(), testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30, GetPageBytes: countPagesPerServer()}}
 			cluster, fileSystem := startWithDirectories(t, config, client.FileSystemOptions{OpenPartitions: 1, TrashRetention: -1}, 0)
 			node := client.Node{Initial: client.AttributeChange{Fields: client.FieldLayout, Layout: make([]byte, valueSize)}}
 			var numbers []uint64
@@ -357,9 +356,9 @@ func TestDumpHoldsNoDeletedPagesAtTheMemoryLimit(t *testing.T) {
 	}
 }
 
-// dumpBesideGrowth takes all servers to 99% of their memory limit during a dump.
-func dumpBesideGrowth(t *testing.T) error {
-	config := testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}
+// dumpBesideGrowth takes all servers to 99% of their memory limit during a dump, whose cut keeps keptBytes of old pages.
+func dumpBesideGrowth(t *testing.T, keptBytes int64) error {
+	config := testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30, GetPageBytes: func() (usedBytes, freeBytes int64) { return keptBytes, 0 }}}
 	cluster, _ := startWithDirectories(t, config, client.FileSystemOptions{}, 1)
 	raiseUsage := sync.OnceFunc(func() {
 		for _, percent := range []uint64{90, 99} {
@@ -375,26 +374,29 @@ func dumpBesideGrowth(t *testing.T) error {
 
 func TestDumpFailsAtTheMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		err := dumpBesideGrowth(t)
+		err := dumpBesideGrowth(t, 2<<20)
 		require.ErrorIs(t, err, client.ErrUnavailable)
 		require.ErrorContains(t, err, "memory limit")
 	})
 }
 
-func TestKnownBugFullServersEndADump(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { knownbug.RequireFailure(t, "dump-fails-at-memory-limit", dumpBesideGrowth(t)) })
+func TestDumpThatKeepsNoPagesOutlastsTheMemoryLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, dumpBesideGrowth(t, 0)) })
 }
 
-func TestKnownBugFullFollowerStopsCreates(t *testing.T) {
+func TestFullFollowerStopsCreatesUntilAServerHasRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster, fileSystem := startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}, client.FileSystemOptions{}, 0)
 		root := findOwner(t, cluster, client.RootInode)
-		index := slices.IndexFunc(root.Replicas, func(r *pb.ReplicaInfo) bool { return r.ServerName != root.LeaderName })
-		cluster.GetNode(root.Replicas[index].ServerName).MemoryUsage.Store(90 << 30)
-		time.Sleep(time.Second)
-		_, err := fileSystem.Create(t.Context(), "/new", 0o644)
-		knownbug.RequireFailure(t, "full-follower-stops-creates", err)
-		require.ErrorIs(t, err, syscall.ENOSPC)
+		name := root.Replicas[slices.IndexFunc(root.Replicas, func(r *pb.ReplicaInfo) bool { return r.ServerName != root.LeaderName })].ServerName
+		cluster.GetNode(name).MemoryUsage.Store(90 << 30)
+		for _, delay := range []time.Duration{time.Second, time.Minute} {
+			time.Sleep(delay)
+			require.ErrorIs(t, getError(fileSystem.Create(t.Context(), "/new", 0o644)), syscall.ENOSPC)
+		}
+		cluster.AddServer()
+		testcluster.WaitUntil(t, 15*time.Second, "a file is created", func() bool { return getError(fileSystem.Create(t.Context(), "/new", 0o644)) == nil })
+		require.False(t, hasReplicaOn(findOwner(t, cluster, client.RootInode), name))
 	})
 }
 

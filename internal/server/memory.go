@@ -34,8 +34,8 @@ type memoryLedger struct {
 	belowGuardTime time.Duration
 	// holders are the replicas with trash or undo rows.
 	holders map[*replica]struct{}
-	// purges has the latest purge of each file system, while the purged rows would be within their retention.
-	purges map[*fileSystem]trashCutoff
+	// shortened are the replicas whose trash may lack rows that would be within their retention.
+	shortened map[*replica]struct{}
 }
 
 // replicaMemory is the part of the ledger that belongs to a replica. Only checkMemory uses the fields that are not atomic.
@@ -48,6 +48,11 @@ type replicaMemory struct {
 	sampledBytes int64
 	sampledIndex uint64
 	purge        purgeProgress
+	// These are from the state that rows describes.
+	trashRowCount         int
+	oldestTrashSequence   uint64
+	trashCutoffTime       int64
+	trashRetentionSeconds uint64
 }
 
 func (r *replica) markMemoryChanged() {
@@ -66,7 +71,8 @@ func (r *replica) measureMemory(now time.Duration) {
 		if state.TrashRowCount() == 0 || now-m.sampleTime >= samplingInterval || max(contentBytes-m.sampledBytes, m.sampledBytes-contentBytes) > contentBytes/samplingDivisor {
 			m.trashedShare, m.sampleTime, m.sampledBytes, m.sampledIndex = state.SampleTrashedContents(), now, contentBytes, state.AppliedIndex()
 		}
-		m.rows = state.GetMemoryUsage(m.trashedShare)
+		m.rows, m.trashCutoffTime, m.trashRetentionSeconds = state.GetMemoryUsage(m.trashedShare), state.GetTrashCutoffTime(), state.GetTrashRetentionSeconds()
+		m.trashRowCount, m.oldestTrashSequence = state.TrashRowCount(), state.SeekTrash(0).Sequence
 		if m.sampledIndex != state.AppliedIndex() && contentBytes > 0 {
 			r.markMemoryChanged()
 		}
@@ -87,6 +93,9 @@ func (l *memoryLedger) measureChangedReplicas(now time.Duration) {
 			l.holders[r] = struct{}{}
 		} else {
 			delete(l.holders, r)
+		}
+		if r.memory.trashCutoffTime != 0 {
+			l.shortened[r] = struct{}{}
 		}
 	}
 }
@@ -138,7 +147,7 @@ func (s *server) checkMemory(now time.Duration) {
 	if count := s.cuts.evictAtUsage(uint64(max(uses.total-uses.views, 0)), uint64(uses.getCutLimit())); count > 0 {
 		s.node.Logger.Warn("dropped the snapshots of a dump or fsck at the memory limit", "snapshot_count", count, "usage_bytes", uses.total)
 	}
-	trashBudget := uses.getTrashBudget(state)
+	trashBudget := uses.getTrashBudget()
 	s.limitTrash(now, purgeable, uses.rows.Trash-uses.staleTrash, trashBudget)
 	s.agent.SetMemoryUsage(uint64(uses.getCommittedBytes()), s.buildMemoryReport(&uses, trashBudget))
 	if state == previous {
@@ -183,7 +192,7 @@ func (s *server) collectMemoryMetrics(emitter monitor.Emitter) {
 	}
 	emitter.EmitGauge("trash_budget_bytes", "The memory above which the server has the oldest trash purged.", float64(report.TrashBudgetBytes))
 	for _, trash := range report.ShortenedTrashes {
-		emitter.EmitGauge("trash_kept_seconds", "How far back a trash is complete, if the server has had it purged before its retention.",
+		emitter.EmitGauge("trash_kept_seconds", "How far back a trash is complete, if it was purged for lack of memory before its retention.",
 			float64(trash.KeptSeconds), "file_system", trash.FileSystem)
 	}
 }

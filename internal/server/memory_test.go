@@ -207,6 +207,28 @@ func TestExcessTrashLeavesOldestFirstFromTheFileSystemThatHoldsMost(t *testing.T
 	})
 }
 
+func TestShortenedTrashIsReportedAfterARestart(t *testing.T) {
+	t.Parallel()
+	var config testcluster.Config
+	config.Server.StoreTuning = shortLogTuning
+	runWithSmallMemory(t, config, func(t *testing.T, f *memoryFixture) {
+		fileSystem := f.createFileSystem("show", 1, 1)
+		f.churnFiles(fileSystem, 1, 50)
+		f.compactLog(fileSystem)
+		before := f.waitForPurges()[0].Memory.ShortenedTrashes
+		require.Len(t, before, 1)
+		for _, node := range f.Servers() {
+			node.Kill()
+			node.Start()
+		}
+		time.Sleep(time.Minute)
+		for _, info := range f.listServers() {
+			require.Len(t, info.Memory.ShortenedTrashes, 1)
+			require.InDelta(t, before[0].KeptSeconds+62, info.Memory.ShortenedTrashes[0].KeptSeconds, 3)
+		}
+	})
+}
+
 func TestValuesOfRemovedFilesCountAsTrash(t *testing.T) {
 	t.Parallel()
 	runWithSmallMemory(t, testcluster.Config{}, func(t *testing.T, f *memoryFixture) {
@@ -240,6 +262,27 @@ func TestPurgeOfOldFilesWithLargeValuesTakesOnlyTheExcess(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		require.Contains(t, f.listTrash(fileSystem, 1), "0/20")
+	})
+}
+
+func TestPurgeCountsTheRowsThatLeaveWhileItIsPlanned(t *testing.T) {
+	t.Parallel()
+	var config testcluster.Config
+	var callCount atomic.Int64
+	// This call lies between the measurement and the plan. A busy server waits there, and for the lock of each replica.
+	config.Server.GetPageBytes = func() (usedBytes, freeBytes int64) {
+		time.Sleep(time.Duration(callCount.Add(1)%3) * 200 * time.Millisecond)
+		return 0, 0
+	}
+	runWithSmallMemory(t, config, func(t *testing.T, f *memoryFixture) {
+		fileSystem := f.createFileSystem("show", 1, 1)
+		f.churnFiles(fileSystem, 1, 30)
+		for range 3 {
+			f.removeFiles(fileSystem, f.createFiles(fileSystem, 0, 24))
+			time.Sleep(5 * time.Second)
+			report := f.waitForPurges()[0].Memory
+			require.Greater(t, report.TrashBytes, report.TrashBudgetBytes/100*95)
+		}
 	})
 }
 
@@ -279,7 +322,7 @@ func TestPurgeKeepsUpWithConcurrentRemovals(t *testing.T) {
 				assert.NoError(t, errors.Join(fileSystem.UnlinkBatch(ctx, client.RootInode, names)...))
 			})
 		}
-		cluster.Servers()[0].MemoryUsage.Store(memoryLimit * 92 / 100) // The trash has no budget.
+		cluster.Servers()[0].MemoryUsage.Store(memoryLimit) // The trash has no budget.
 		cluster.Network.SetDelay(50*time.Millisecond, 50*time.Millisecond)
 		time.Sleep(time.Second)
 		close(start)
@@ -344,6 +387,31 @@ func TestTrashMakesRoomForAReplica(t *testing.T) {
 		node.MemoryUsage.Store(0)
 		time.Sleep(10 * time.Second)
 		f.RequireConsistent()
+		require.Contains(t, f.listTrash(temporary, 1), removed[len(removed)-1])
+	})
+}
+
+func TestTrashMakesRoomForAVoterThatTheQuorumNeeds(t *testing.T) {
+	t.Parallel()
+	var config testcluster.Config
+	config.Manager.DisableBalancing = true
+	config.Server.StoreTuning = shortLogTuning
+	runWithSmallMemory(t, config, func(t *testing.T, f *memoryFixture) {
+		temporary, show := f.createFileSystem("temporary", 1, 1), f.createFileSystem("show", 1, 1)
+		removed := f.churnFiles(temporary, 1, 18)
+		node := f.Servers()[0]
+		node.Kill()
+		f.createFiles(show, 0, 24)
+		f.compactLog(show)
+		node.MemoryUsage.Store(smallMemoryLimit * 84 / 100)
+		f.Servers()[1].Kill()
+		node.Start()
+		testcluster.WaitUntil(t, 30*time.Second, "the trash shrinks", func() bool {
+			time.Sleep(100 * time.Millisecond)
+			return len(f.listTrash(temporary, 1)) < len(removed)*9/10
+		})
+		node.MemoryUsage.Store(0)
+		f.createFiles(show, 0, 1)
 		require.Contains(t, f.listTrash(temporary, 1), removed[len(removed)-1])
 	})
 }

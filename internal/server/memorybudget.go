@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
@@ -22,7 +23,8 @@ const (
 	heapAllowancePercent = 10
 	// trashGuardPercent is the usage without transient uses above which the trash shrinks although it is within its budget.
 	trashGuardPercent = 85
-	// minTrashPercent stays while creates succeed, so that a server that is full of other data keeps the latest removals.
+	// minTrashPercent stays until it would take the server past cutEvictionPercent, so that one that is full of other data keeps the
+	// latest removals. It is below maxTrashLagPercent, and so has no effect on the memory state.
 	minTrashPercent = 1
 	// A purge in progress may lag by maxTrashLagPercent before growth stops.
 	maxTrashLagPercent = 3
@@ -34,6 +36,9 @@ const (
 	// lastGuardPercent is the usage at which growth stops, whichever use has caused it. The rest covers growthBudgetDivisor's nine budgets.
 	lastGuardPercent = 96
 )
+
+// minEvictedCutBytes is what the cuts may keep at any usage. Their end would free next to nothing.
+const minEvictedCutBytes = 1 << 20
 
 const (
 	// staleTrashDelay is how long a snapshot waits for replicas that lag to shrink, before other trash makes room for it.
@@ -122,10 +127,11 @@ func (u *memoryUses) awaitsStaleTrash(demand multiraft.SnapshotDemand) bool {
 
 // getTrashBudget returns the bytes that the trash may take, without staleTrash. It is two thirds of what the other rows leave,
 // so that a third stays for transient uses and for a repair.
-func (u *memoryUses) getTrashBudget(state pb.MemoryState) int64 {
+func (u *memoryUses) getTrashBudget() int64 {
 	room := u.getPercent(exhaustedMemoryPercent-heapAllowancePercent) - u.bufferReserve - u.rows.Live - u.rows.Undo
 	guard := u.getPercent(trashGuardPercent) - u.getCommittedBytes() - u.staleTrash - u.reserved
-	if demand := u.getDemand(); demand.AddedBytes > 0 {
+	// A snapshot waits for the installations in progress, since their older trash may be purged for it instead.
+	if demand := u.getDemand(); demand.AddedBytes > 0 && u.reserved == 0 {
 		guard -= demand.AddedBytes
 	} else { // A server that returns holds the old trash of some replicas beside the new trash of others, for a moment.
 		guard += min(u.staleTrash, u.getPercent(exhaustedMemoryPercent-trashGuardPercent))
@@ -134,8 +140,8 @@ func (u *memoryUses) getTrashBudget(state pb.MemoryState) int64 {
 		}
 	}
 	minBudget := u.getPercent(minTrashPercent)
-	if state == pb.MemoryState_MEMORY_STATE_EXHAUSTED && u.getCommittedBytes() >= u.getPercent(trashGuardPercent) {
-		minBudget = 0 // Removals must free memory.
+	if u.getCommittedBytes() >= u.getPercent(cutEvictionPercent-minTrashPercent) {
+		minBudget = 0
 	}
 	return max(min(room/3*2, guard), minBudget)
 }
@@ -170,6 +176,8 @@ func (u *memoryUses) getViewBudget() int64 {
 // getCutLimit returns the usage at which the cuts end.
 func (u *memoryUses) getCutLimit() int64 {
 	switch {
+	case u.transient-u.views < min(minEvictedCutBytes, u.getPercent(minEvictedCutPercent)):
+		return math.MaxInt64
 	case u.transient-u.views < u.getPercent(minEvictedCutPercent):
 		return u.getPercent(cutEvictionPercent)
 	case u.getDemand().Age >= cutEvictionDelay:

@@ -118,7 +118,7 @@ func newServer(process *node.Node, config Config) *server {
 		fileSystems: map[uint64]*fileSystem{},
 		leaders:     map[*replica]struct{}{},
 	}
-	s.memory.holders, s.memory.purges = map[*replica]struct{}{}, map[*fileSystem]trashCutoff{}
+	s.memory.holders, s.memory.shortened = map[*replica]struct{}{}, map[*replica]struct{}{}
 	s.snapshots.views, s.snapshots.builds = map[snapshotKey]*snapshotView{}, make(chan *snapshotView, maxQueuedViews)
 	s.scheduler = newScheduler(process.Transport, int(s.admission.fairWaiterCount))
 	s.limits = ratelimit.New(ratelimit.Config{Clock: s.clock, MaxWaitingCount: int(s.admission.fairWaiterCount), Spawn: s.tasks.spawn})

@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -41,13 +42,7 @@ func (r *replica) isPurgeable(now time.Duration) bool {
 	return !isStalled && r.group.IsUpToDate()
 }
 
-// trashCutoff describes the newest row of a purge.
-type trashCutoff struct {
-	removalTime int64
-	replica     *replica
-}
-
-// purgeCursor walks the trash of a replica from its oldest row, in steps of at most stepRowCount sequences.
+// purgeCursor walks the trash of a replica from its oldest row at the measurement, in steps of at most stepRowCount sequences.
 type purgeCursor struct {
 	replica      *replica
 	rowBytes     float64
@@ -61,10 +56,8 @@ type purgeCursor struct {
 }
 
 func newPurgeCursor(r *replica, stepBytes int64) *purgeCursor {
-	c := &purgeCursor{replica: r, maxBytes: purgeStepCount * stepBytes}
-	r.Inspect(func(state *partition.Partition) {
-		c.oldestSequence, c.rowBytes = state.SeekTrash(0).Sequence, float64(r.memory.rows.Trash)/float64(max(state.TrashRowCount(), 1))
-	})
+	c := &purgeCursor{replica: r, maxBytes: purgeStepCount * stepBytes, oldestSequence: r.memory.oldestTrashSequence}
+	c.rowBytes = float64(r.memory.rows.Trash) / float64(max(r.memory.trashRowCount, 1))
 	c.stepRowCount = uint64(max(float64(stepBytes)/c.rowBytes, 1))
 	c.advance()
 	return c
@@ -74,6 +67,12 @@ func newPurgeCursor(r *replica, stepBytes int64) *purgeCursor {
 func (c *purgeCursor) advance() {
 	c.last = c.next
 	c.replica.Inspect(func(state *partition.Partition) {
+		// Rows that have left since the measurement are part of the excess. They form a step that precedes all others.
+		measured, oldest := max(c.last.Sequence+1, c.oldestSequence), cmp.Or(state.SeekTrash(0).Sequence, state.GetTrashSequence()+1)
+		if c.oldestSequence != 0 && oldest > measured {
+			c.next, c.stepBytes = namespace.TrashPosition{Sequence: oldest - 1}, int64(float64(oldest-measured)*c.rowBytes)
+			return
+		}
 		if c.next = state.SeekTrash(c.last.Sequence + 1); c.next.Sequence == 0 {
 			return
 		}
@@ -151,7 +150,6 @@ func (s *server) limitTrash(now time.Duration, replicas []*replica, trashBytes, 
 		}
 		r.memory.purge.lastTime = now
 		r.requestPurge(&pb.TrashPurge{Term: r.group.Status().Term, Sequence: cursor.last.Sequence})
-		s.memory.purges[r.fileSystem] = trashCutoff{max(s.memory.purges[r.fileSystem].removalTime, cursor.last.RemovalTime), r}
 	}
 }
 
@@ -168,18 +166,17 @@ func (r *replica) requestPurge(purge *pb.TrashPurge) {
 	})
 }
 
-// listShortenedTrashes also forgets the purges of rows that would have expired by now.
-func (s *server) listShortenedTrashes() (trashes []*pb.ShortenedTrash) {
-	for purged, cutoff := range s.memory.purges {
-		keptSeconds := uint64(max(s.clock.WallTime().Sub(time.Unix(0, cutoff.removalTime)), 0) / time.Second)
-		var retentionSeconds uint64 // It is zero for a replica that was deleted.
-		cutoff.replica.Inspect(func(state *partition.Partition) { retentionSeconds = state.GetTrashRetentionSeconds() })
+// listShortenedTrashes also forgets the replicas whose purged rows would have expired by now.
+func (s *server) listShortenedTrashes() []*pb.ShortenedTrash {
+	shortest, now := map[*fileSystem]*pb.ShortenedTrash{}, s.clock.WallTime()
+	for r := range s.memory.shortened {
+		// The retention is zero for a replica that was deleted.
+		keptSeconds, retentionSeconds := uint64(max(now.Sub(time.Unix(0, r.memory.trashCutoffTime)), 0)/time.Second), r.memory.trashRetentionSeconds
 		if keptSeconds >= retentionSeconds {
-			delete(s.memory.purges, purged)
-			continue
+			delete(s.memory.shortened, r)
+		} else if other := shortest[r.fileSystem]; other == nil || keptSeconds < other.KeptSeconds {
+			shortest[r.fileSystem] = &pb.ShortenedTrash{FileSystem: r.fileSystem.name, KeptSeconds: keptSeconds, RetentionSeconds: retentionSeconds}
 		}
-		trashes = append(trashes, &pb.ShortenedTrash{FileSystem: purged.name, KeptSeconds: keptSeconds, RetentionSeconds: retentionSeconds})
 	}
-	slices.SortFunc(trashes, func(a, b *pb.ShortenedTrash) int { return cmp.Compare(a.FileSystem, b.FileSystem) })
-	return trashes
+	return slices.SortedFunc(maps.Values(shortest), func(a, b *pb.ShortenedTrash) int { return cmp.Compare(a.FileSystem, b.FileSystem) })
 }

@@ -12,7 +12,13 @@ If every server of a partition grows to 99% of its limit during the command, it 
 
 The servers [drop the snapshots](dump-passes-memory-limit.md), whose old pages would otherwise take them past the limit.
 
-## Open
+## Fix
+
+A server dropped its cuts at 99% even if they kept no page, which freed nothing. Cuts that keep less than 1 MiB now stay.
+
+## What remains
+
+Cuts that keep more are [evicted by the rule](../memory-accounting.md#what-the-limit-still-refuses).
 
 These were considered, and none was built:
 
@@ -23,8 +29,4 @@ These were considered, and none was built:
 
 ## Test
 
-`TestDumpFailsAtTheMemoryLimit`, and `TestKnownBugFullServersEndADump`.
-
-## A stated limit
-
-This was not fixed. `docs/limits.md` states it, and the test now asserts the stated behaviour.
+`TestDumpThatKeepsNoPagesOutlastsTheMemoryLimit`, and `TestDumpFailsAtTheMemoryLimit` for the eviction.

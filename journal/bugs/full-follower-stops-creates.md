@@ -1,6 +1,7 @@
 # One full follower stops the creates of its partitions
 
-Open. A review of the project's records, by a model, found it. `TestKnownBugFullFollowerStopsCreates` shows it.
+A review of the project's records, by a model, listed it. It [follows from the limit](../memory-accounting.md#what-the-limit-still-refuses), and
+`TestFullFollowerStopsCreatesUntilAServerHasRoom` asserts the documented behaviour.
 
 While one server is at 90% of its memory limit, creates fail with `ENOSPC` in each partition with a replica on it, although a majority has memory.
 

@@ -1,7 +1,24 @@
-# One full server empties the trash before its retention has passed
+# One full server emptied the trash
 
-Open. A review of the project's records, by a model, found it. `TestKnownBugFullServerEmptiesTheTrash` shows it.
+## Found by
 
-A server that lacks memory shortens the trash of its partitions, on all their replicas. Once its live data makes creates fail, the trash is purged entirely.
+A review of the project's records, by a model.
 
-The trash is in memory, and a removal frees nothing while its rows are there. Keeping it would leave no way to make space. A trash on disk was not built.
+## Symptom
+
+Once the live data of one server made creates fail, the trash of its partitions was purged entirely, on all their replicas.
+
+## Cause
+
+The budget of the trash was zero then, so that removals would free memory. That needs only a bound on the trash.
+
+## Fix
+
+The minimum of 1% of the limit stays, up to a usage of 98%. The memory state already ignores 3% of trash, so creates resume at the same point as before. Every removal beyond that 1% frees memory,
+and the purge takes from the file systems that hold most, so an idle one keeps its latest removal.
+
+That a server shortens the trash to its budget is [the rule](../memory-accounting.md#what-the-limit-still-refuses), and `status` reports it.
+
+## Test
+
+`TestFullServerKeepsTheLatestRemovals`, `TestLackOfMemoryOnAFollowerPurgesTheOldestTrash`.

@@ -14,7 +14,7 @@ Snapshots were admitted up to the mark that purged everything, and each measurem
 
 ## Fix
 
-A reservation lasts until its installation ends. While there is trash, snapshots are admitted up to 85%, and one that waits has room purged for it. Now 245 MiB become 160 to 168. The budget of three servers would hold about 190; by reading, they purge more because each makes room at the same time. See [memory by use](../memory-accounting.md).
+A reservation lasts until its installation ends. While there is trash, snapshots are admitted up to 85%, and one that waits has room purged for it. Now 245 MiB become 160 to 168. The budget of three servers would hold about 190; [a later fix](repair-purges-too-much.md) closed most of that gap. See [memory by use](../memory-accounting.md).
 
 ## Test
 

@@ -212,6 +212,8 @@ type TrashExpiry struct {
 	PurgedSequence uint64
 	// IgnoresAge keeps the rows that only their age would select.
 	IgnoresAge bool
+	// RecordsCutoff sets pb.ContentsState.trash_cutoff_time for PurgedSequence.
+	RecordsCutoff bool
 	// IsLocked reports whether an intent may restore an inode. No later row leaves meanwhile.
 	IsLocked func(number uint64) bool
 }
@@ -249,6 +251,9 @@ func (t *Tables) HasExpiredTrash(expiry TrashExpiry) bool {
 
 // ExpireTrash removes rows from the trash, until they and the extents of their inodes number rowLimit.
 func (t *Tables) ExpireTrash(expiry TrashExpiry, rowLimit int) {
+	if expiry.RecordsCutoff && expiry.PurgedSequence != 0 {
+		t.recordTrashCutoff(expiry.PurgedSequence)
+	}
 	for rowLimit > 0 {
 		row, found := t.findExpiredTrash(expiry)
 		if !found {
@@ -260,6 +265,17 @@ func (t *Tables) ExpireTrash(expiry TrashExpiry, rowLimit int) {
 		}
 		attributes, _ := t.takeTrashInode(row.number)
 		rowLimit -= t.discardInode(row.number, &attributes, row.start+removedSeconds > t.contents.TrashAgeSeconds)
+	}
+}
+
+func (t *Tables) recordTrashCutoff(purgedSequence uint64) {
+	oldest := t.SeekTrash(0)
+	if oldest.Sequence == 0 || oldest.Sequence > purgedSequence {
+		return
+	}
+	// A restored inode leaves a gap, so the time may be that of a later row.
+	if cutoffTime := max(t.SeekTrash(purgedSequence).RemovalTime, oldest.RemovalTime); cutoffTime > t.contents.TrashCutoffTime {
+		t.editContentsState().TrashCutoffTime = cutoffTime
 	}
 }
 

@@ -29,6 +29,11 @@ func (p *Partition) GetTrashSequence() uint64 { return p.tables.GetTrashSequence
 // GetTrashRetentionSeconds returns zero if the trash is off.
 func (p *Partition) GetTrashRetentionSeconds() uint64 { return p.tables.GetTrashRetentionSeconds() }
 
+// GetTrashCutoffTime returns pb.ContentsState.trash_cutoff_time.
+func (p *Partition) GetTrashCutoffTime() int64 {
+	return p.tables.GetContentsState().GetTrashCutoffTime()
+}
+
 // GetOldestSnapshotName returns nil unless the partition serves a snapshot.
 func (p *Partition) GetOldestSnapshotName() []byte {
 	for _, snapshot := range p.tables.GetSnapshots() {

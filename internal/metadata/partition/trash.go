@@ -24,7 +24,8 @@ func (p *Partition) configureTables() {
 func (p *Partition) getTrashExpiry(purgedSequence uint64) namespace.TrashExpiry {
 	return namespace.TrashExpiry{
 		PurgedSequence: purgedSequence, IgnoresAge: p.assignment.GetUncheckedRecoveryVersion() != 0,
-		IsLocked: func(number uint64) bool { return p.isLoading || p.locks.isHeld(number, nil, lockInodeWrite) },
+		RecordsCutoff: p.version >= pb.CommandVersion_COMMAND_VERSION_4,
+		IsLocked:      func(number uint64) bool { return p.isLoading || p.locks.isHeld(number, nil, lockInodeWrite) },
 	}
 }
 

@@ -644,9 +644,11 @@ type ContentsState struct {
 	// The key of the dentry at which the scan for usage continues. Absent without one.
 	UsageScan []byte `protobuf:"bytes,72,opt,name=usage_scan,json=usageScan,proto3,oneof" json:"usage_scan,omitempty"`
 	// Counts the recounts of usage. Only a charge from the latest one is confirmed. Cluster version 4.
-	ChargeEpoch   uint64 `protobuf:"varint,140,opt,name=charge_epoch,json=chargeEpoch,proto3" json:"charge_epoch,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ChargeEpoch uint64 `protobuf:"varint,140,opt,name=charge_epoch,json=chargeEpoch,proto3" json:"charge_epoch,omitempty"`
+	// The wall time of the latest removal that was purged for lack of memory, in nanoseconds. Cluster version 4.
+	TrashCutoffTime int64 `protobuf:"fixed64,73,opt,name=trash_cutoff_time,json=trashCutoffTime,proto3" json:"trash_cutoff_time,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ContentsState) Reset() {
@@ -745,6 +747,13 @@ func (x *ContentsState) GetUsageScan() []byte {
 func (x *ContentsState) GetChargeEpoch() uint64 {
 	if x != nil {
 		return x.ChargeEpoch
+	}
+	return 0
+}
+
+func (x *ContentsState) GetTrashCutoffTime() int64 {
+	if x != nil {
+		return x.TrashCutoffTime
 	}
 	return 0
 }
@@ -963,7 +972,7 @@ const file_contents_proto_rawDesc = "" +
 	"\vpurge_trash\x18F \x01(\bR\n" +
 	"purgeTrash\x120\n" +
 	"\x14forget_usage_reports\x18G \x01(\bR\x12forgetUsageReports\x12(\n" +
-	"\x10start_usage_scan\x18H \x01(\bR\x0estartUsageScan\"\x99\x03\n" +
+	"\x10start_usage_scan\x18H \x01(\bR\x0estartUsageScan\"\xc5\x03\n" +
 	"\rContentsState\x12!\n" +
 	"\fupload_epoch\x18\x01 \x01(\x06R\vuploadEpoch\x12\x1f\n" +
 	"\vis_upgraded\x18\x02 \x01(\bR\n" +
@@ -977,7 +986,8 @@ const file_contents_proto_rawDesc = "" +
 	"\x15purged_trash_sequence\x18G \x01(\x04R\x13purgedTrashSequence\x12\"\n" +
 	"\n" +
 	"usage_scan\x18H \x01(\fH\x00R\tusageScan\x88\x01\x01\x12\"\n" +
-	"\fcharge_epoch\x18\x8c\x01 \x01(\x04R\vchargeEpochB\r\n" +
+	"\fcharge_epoch\x18\x8c\x01 \x01(\x04R\vchargeEpoch\x12*\n" +
+	"\x11trash_cutoff_time\x18I \x01(\x10R\x0ftrashCutoffTimeB\r\n" +
 	"\v_usage_scan\"\xe9\x02\n" +
 	"\rGarbageReport\x122\n" +
 	"\aobjects\x18\x01 \x03(\v2\x18.rangefs.ObjectReferenceR\aobjects\x12,\n" +

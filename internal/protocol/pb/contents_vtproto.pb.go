@@ -182,6 +182,7 @@ func (m *ContentsState) CloneVT() *ContentsState {
 	r.TrashAgeSeconds = m.TrashAgeSeconds
 	r.PurgedTrashSequence = m.PurgedTrashSequence
 	r.ChargeEpoch = m.ChargeEpoch
+	r.TrashCutoffTime = m.TrashCutoffTime
 	if rhs := m.Holds; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -531,6 +532,9 @@ func (this *ContentsState) EqualVT(that *ContentsState) bool {
 		return false
 	}
 	if p, q := this.UsageScan, that.UsageScan; (p == nil && q != nil) || (p != nil && q == nil) || string(p) != string(q) {
+		return false
+	}
+	if this.TrashCutoffTime != that.TrashCutoffTime {
 		return false
 	}
 	if this.ChargeEpoch != that.ChargeEpoch {
@@ -1080,6 +1084,14 @@ func (m *ContentsState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.TrashCutoffTime != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.TrashCutoffTime))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0xc9
+	}
 	if m.UsageScan != nil {
 		i -= len(m.UsageScan)
 		copy(dAtA[i:], m.UsageScan)
@@ -1498,6 +1510,9 @@ func (m *ContentsState) SizeVT() (n int) {
 	if m.UsageScan != nil {
 		l = len(m.UsageScan)
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.TrashCutoffTime != 0 {
+		n += 10
 	}
 	if m.ChargeEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChargeEpoch))
@@ -2732,6 +2747,16 @@ func (m *ContentsState) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				m.UsageScan = []byte{}
 			}
 			iNdEx = postIndex
+		case 73:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashCutoffTime", wireType)
+			}
+			m.TrashCutoffTime = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.TrashCutoffTime = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 140:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ChargeEpoch", wireType)
