@@ -51,10 +51,14 @@ func (f *fileSystem) setCacheTimeouts(c call, name string, out *fuse.EntryOut, h
 // ownChangeName is the name under which replyLog has this mount's changes of an inode, also those whose reply has no attributes.
 const ownChangeName = "/"
 
-// recordOwnChange precedes the reply to a mutation of the inode number, or of its entries.
-func (f *fileSystem) recordOwnChange(number uint64) {
-	if f.cacheTimeout > 0 {
-		f.replies.recordChange(number, ownChangeName)
+// recordOwnChange precedes the reply to a mutation of a node, or of its entries. Unless that reply has the node's attributes, the kernel
+// only expires them, and would then cache those of a request that was in progress. A notification makes it discard that one.
+func (f *fileSystem) recordOwnChange(nodeID uint64, hasAttributes bool) {
+	if f.cacheTimeout == 0 || nodeID == 0 {
+		return
+	}
+	if f.replies.recordChange(f.nodes.getNumber(nodeID), ownChangeName); !hasAttributes {
+		f.loop.invalidateInode(nodeID, false)
 	}
 }
 

@@ -161,7 +161,7 @@ func (f *fileSystem) serve(interrupt <-chan struct{}, header *fuse.InHeader, ope
 	}
 	err := operation(c)
 	if isMutation(header.Opcode) {
-		f.recordOwnChange(header.NodeId)
+		f.recordOwnChange(c.nodeID, header.Opcode == opcodeSetAttr)
 	}
 	if isWalk {
 		c.role.endRequest()

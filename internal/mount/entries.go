@@ -172,8 +172,8 @@ func (f *fileSystem) Rename(interrupt <-chan struct{}, in *fuse.RenameIn, oldNam
 		}
 		defer f.replies.recordChange(in.NodeId, oldName)
 		defer f.replies.recordChange(newParent, newName)
-		defer f.recordOwnChange(newParent)
-		defer f.recordOwnChange(f.nodes.getNumber(source))
+		defer f.recordOwnChange(in.Newdir, false)
+		defer f.recordOwnChange(source, false)
 		defer f.nodes.beginRename(source)()
 		defer f.nodes.beginRename(target)()
 		accesses := []inodeAccess{{in.NodeId, permissionChangeEntries}, {newParent, permissionChangeEntries}}

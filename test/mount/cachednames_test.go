@@ -142,6 +142,28 @@ func TestCachedListingKeepsOwnChanges(t *testing.T) {
 	require.Equal(t, runScript(t, script, other.Directory), runScript(t, script, m.Directory))
 }
 
+func TestCachedAttributesHaveOwnChangesBesideStats(t *testing.T) {
+	m := startFixture(t).mount("-o", "cache-timeout=1h")
+	directory, file := m.Path("shots"), m.Path("file")
+	require.NoError(t, os.Mkdir(directory, 0o755))
+	writeFile(t, file, "")
+	refresh := func(path string) func() error {
+		return func() error {
+			return unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_FORCE_SYNC, unix.STATX_BASIC_STATS, new(unix.Statx_t))
+		}
+	}
+	defer startLoops(t, refresh(directory), refresh(directory), refresh(directory), refresh(file), refresh(file))()
+	for index := range 300 {
+		require.NoError(t, os.Mkdir(fmt.Sprint(directory, "/", index), 0o755))
+		require.EqualValues(t, index+3, getStatus(t, directory).Nlink)
+		// The version, and the entries of the owner, the group and the others.
+		permissions := index % 8
+		require.NoError(t, unix.Setxattr(file, "system.posix_acl_access",
+			[]byte{2, 0, 0, 0, 1, 0, 6, 0, 255, 255, 255, 255, 4, 0, 4, 0, 255, 255, 255, 255, 32, 0, byte(permissions), 0, 255, 255, 255, 255}, 0))
+		require.EqualValues(t, 0o640|permissions, getStatus(t, file).Mode&0o777)
+	}
+}
+
 func TestConcurrentCachedOpensSeeEarlierClose(t *testing.T) {
 	const size = 16 << 20
 	f := startFixture(t)
