@@ -87,6 +87,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [Old-disk check](old-disk-check.md)
 - [Reboots while another replica is down](disk-confirmation.md)
 - [A reboot while a server is lost](peer-fences.md)
+- [Reboots beside failed starts, full disks and lost zones](reboots-beside-faults.md)
 - [Groups whose live majority makes no progress](commit-stalls.md)
 - [Replicas of different releases](mixed-versions.md)
 - [Split votes between slow followers](split-votes.md)

@@ -57,6 +57,7 @@ func TestLeaderRefusesWhileARebootedFollowerAwaitsTheOther(t *testing.T) {
 	runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
 		fillDisk(root.followers[0].Disk)
 		require.NoError(t, root.createFile(t, "/stalls-the-disk"))
+		c.Network.Cut(root.followers[0].Name, root.followers[1].Name) // Otherwise it would answer without a sync.
 		rebootNodes(root.followers[1])
 		require.Equal(t, "rangefs confirm-disks --silent "+root.followers[0].Name, c.requireRefusal(root).Command)
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)

@@ -77,26 +77,26 @@ func (c cluster) restartTwice(node *testcluster.Node) {
 	time.Sleep(rejoinTime)
 }
 
-func TestKnownBugSecondRestartStopsAPartition(t *testing.T) {
+func TestSecondRestartKeepsAPartitionAvailable(t *testing.T) {
 	runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
 		root.followers[0].Kill()
 		time.Sleep(fencingTime)
 		c.restartTwice(root.leader)
-		knownbug.ExpectFailure(t, "second-restart-stops-partition", root.createFile(t, "/file"))
+		require.NoError(t, root.createFile(t, "/file"))
 	})
 }
 
-func TestKnownBugFullDiskBlocksARebootedPeer(t *testing.T) {
+func TestRebootedServerRejoinsBesideAFullDisk(t *testing.T) {
 	runRootGroup(t, testcluster.Config{}, func(t *testing.T, _ cluster, root rootGroup) {
 		fillDisk(root.followers[0].Disk)
 		require.NoError(t, root.createFile(t, "/stalls-the-disk"))
 		time.Sleep(2 * fencingTime)
 		rebootNodes(root.followers[1])
-		knownbug.ExpectFailure(t, "full-disk-blocks-rebooted-peer", root.createFile(t, "/file"))
+		require.NoError(t, root.createFile(t, "/file"))
 	})
 }
 
-func TestKnownBugRebootAfterAZoneLossStopsTheRoot(t *testing.T) {
+func TestRootSurvivesARebootAfterAZoneLoss(t *testing.T) {
 	config := testcluster.Config{ServerCount: 6, PrepareNode: func(node *testcluster.Node) { node.Zone = fmt.Sprint(node.Name[len(node.Name)-1] % 3) }}
 	runRootGroup(t, config, func(t *testing.T, _ cluster, root rootGroup) {
 		voters := append(root.followers, root.leader)
@@ -109,27 +109,51 @@ func TestKnownBugRebootAfterAZoneLossStopsTheRoot(t *testing.T) {
 		runConcurrently(votersByZone[lostZone], (*testcluster.Node).LosePower)
 		time.Sleep(fencingTime)
 		rebootNodes(voters[slices.IndexFunc(voters, (*testcluster.Node).IsRunning)])
-		knownbug.ExpectFailure(t, "zone-loss-and-reboot-stop-root", root.createFile(t, "/file"))
+		require.NoError(t, root.createFile(t, "/file"))
 	})
 }
 
-func TestKnownBugCleanStopVoidsAPeerFence(t *testing.T) {
+func TestCleanStopKeepsAPeerFence(t *testing.T) {
 	runRootGroup(t, testcluster.Config{}, func(t *testing.T, _ cluster, root rootGroup) {
 		root.followers[0].LosePower()
 		time.Sleep(fencingTime)
 		require.NoError(t, root.leader.Stop())
 		time.Sleep(fencingTime)
 		rebootNodes(root.followers[0])
-		knownbug.ExpectFailure(t, "clean-stop-voids-peer-fence", root.createFile(t, "/file"))
+		require.NoError(t, root.createFile(t, "/file"))
 	})
 }
 
-func TestKnownBugFenceTakesOverSixSecondsWithoutTheManagersLeader(t *testing.T) {
-	runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
-		runConcurrently([]*testcluster.Node{c.getManagerLeader(), root.followers[0]}, (*testcluster.Node).LosePower)
-		time.Sleep(6 * time.Second)
-		rebootNodes(root.leader, root.followers[1])
-		knownbug.ExpectFailure(t, "fence-misses-six-seconds", root.createFile(t, "/file"))
+func TestFenceIsRecordedInSixSecondsWithoutTheManagersLeader(t *testing.T) {
+	for heartbeatPhase := time.Duration(0); heartbeatPhase < time.Second; heartbeatPhase += 200 * time.Millisecond {
+		t.Run(heartbeatPhase.String(), func(t *testing.T) {
+			runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
+				time.Sleep(heartbeatPhase)
+				runConcurrently([]*testcluster.Node{c.getManagerLeader(), root.followers[0]}, (*testcluster.Node).LosePower)
+				time.Sleep(6 * time.Second)
+				rebootNodes(root.leader, root.followers[1])
+				require.NoError(t, root.createFile(t, "/file"))
+			})
+		})
+	}
+}
+
+// The survivors cannot tell this case from the next test's, in which no disk is old.
+func TestLostServerWaivesNoCatchUpOfAnOldDisk(t *testing.T) {
+	runRootGroup(t, testcluster.Config{ManagerCount: 1}, func(t *testing.T, c cluster, root rootGroup) {
+		restored, lagging := root.followers[0], root.followers[1]
+		c.loseManagers()
+		lagging.Kill()
+		backup := restored.Disk.Clone()
+		require.NoError(t, root.createFile(t, "/acknowledged"))
+		runConcurrently([]*testcluster.Node{root.leader, restored}, (*testcluster.Node).LosePower)
+		restored.Disk, restored.SkipManagerWitnesses = backup, true
+		runConcurrently(root.followers, (*testcluster.Node).Start)
+		time.Sleep(rejoinTime)
+		require.NoError(t, c.rebuildManager(restored, root.leader.Name))
+		time.Sleep(rejoinTime)
+		_, err := root.fileSystem.Stat(t.Context(), "/acknowledged")
+		require.ErrorIs(t, err, client.ErrUnavailable)
 	})
 }
 
@@ -144,5 +168,7 @@ func TestKnownBugLostServerIsAwaitedAfterARebuild(t *testing.T) {
 		require.NoError(t, c.rebuildManager(root.followers[0], root.leader.Name))
 		time.Sleep(rejoinTime)
 		knownbug.ExpectFailure(t, "lost-server-still-awaited", root.createFile(t, "/file"))
+		require.NoError(t, c.ConfirmDisks(root.leader))
+		require.NoError(t, root.createFile(t, "/confirmed"))
 	})
 }

@@ -5,12 +5,14 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
@@ -81,6 +83,36 @@ func TestRebootBesideALostServerNeedsNoOperator(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each run of the failing server connects to its peers, and ends before the sync that an answer to them needs.
+func TestRebootBesideAServerThatFailsAtEachStart(t *testing.T) {
+	runReboot(t, func(t *testing.T, f rebootFixture) {
+		ctx, cancel := context.WithCancel(t.Context())
+		var restarts sync.WaitGroup
+		defer restarts.Wait()
+		defer cancel()
+		restarts.Go(func() {
+			for f.second.Kill(); clock.Sleep(ctx, 2*time.Second) == nil; f.second.Kill() {
+				f.second.Start()
+				time.Sleep(time.Millisecond)
+				f.second.Disk.SetStalled(true)
+				time.Sleep(50 * time.Millisecond)
+			}
+		})
+		for round := range 5 {
+			time.Sleep(2*recordingTime + time.Duration(round)*300*time.Millisecond)
+			rebootNodes(f.first)
+			require.NoError(t, f.createFile(fmt.Sprint("/", round)))
+		}
+
+		cancel()
+		restarts.Wait()
+		f.second.Start()
+		time.Sleep(3 * time.Second)
+		f.first.Kill()
+		require.NoError(t, f.createFile("/afterwards"), "a lasting run ends the fences")
+	})
 }
 
 func TestRolledBackDiskCatchesUpFromTheThirdVoter(t *testing.T) {

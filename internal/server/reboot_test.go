@@ -210,6 +210,78 @@ func TestBackupOfACleanShutdownServesOnlyOnce(t *testing.T) {
 	}
 }
 
+// failStart runs the node without the managers, as a wrong setting does, and then calls end.
+func (f rebootFixture) failStart(node *testcluster.Node, end func(*testcluster.Node)) {
+	f.cutFromManagers(node)
+	node.Start()
+	time.Sleep(300 * time.Millisecond)
+	end(node)
+	f.cluster.Network.HealAll()
+}
+
+// The other server has just failed, so no fence is recorded.
+func TestCleanShutdownSurvivesFailedStarts(t *testing.T) {
+	runReboot(t, func(t *testing.T, f rebootFixture) {
+		f.second.Kill()
+		require.NoError(t, f.first.Stop())
+		f.failStart(f.first, func(node *testcluster.Node) { require.NoError(t, node.Stop()) })
+		f.failStart(f.first, (*testcluster.Node).Kill)
+		f.first.Start()
+		require.NoError(t, f.createFile("/file"))
+	})
+}
+
+// The backup has the id with which a later run has won the claim.
+func TestBackupOfAFailedStartDoesNotServe(t *testing.T) {
+	runReboot(t, func(t *testing.T, f rebootFixture) {
+		restored, lagging := f.first, f.second
+		lagging.Kill()
+		require.NoError(t, restored.Stop())
+		f.failStart(restored, (*testcluster.Node).Kill)
+		backup, identity := restored.Disk.Clone(), readIdentity(t, restored)
+		restored.Start()
+		require.NoError(t, f.createFile("/acknowledged"))
+		f.leader.LosePower()
+		f.rollBack(restored, backup)
+		lagging.Start()
+		time.Sleep(time.Minute)
+		restored.Kill() // The next run has a counter.
+		restored.Start()
+		require.ErrorIs(t, f.statFile("/acknowledged"), client.ErrUnavailable)
+		require.Equal(t, identity, readIdentity(t, restored), "no witness has objected")
+		f.leader.Start()
+		require.NoError(t, f.statFile("/acknowledged"))
+	})
+}
+
+// The run between the backup and the restore has voted without a claim, since all its peers answered. One of them is down, and
+// the other returns only after the restored store has restarted.
+func TestBackupThatWinsAnUnusedClaimDoesNotServeAfterRestarts(t *testing.T) {
+	runReboot(t, func(t *testing.T, f rebootFixture) {
+		restored, lagging := f.first, f.second
+		require.NoError(t, restored.Stop())
+		backup := restored.Disk.Clone()
+		f.cutFromManagers(restored)
+		restored.Start()
+		time.Sleep(6 * time.Second)
+		lagging.Kill()
+		require.NoError(t, f.createFile("/acknowledged"))
+		runOnEach([]*testcluster.Node{restored, f.leader}, (*testcluster.Node).LosePower)
+		time.Sleep(time.Minute) // Its buffered heartbeats are lost.
+		f.cluster.Network.HealAll()
+		restored.Disk = backup
+		for range 8 {
+			restored.Start()
+			time.Sleep(2 * time.Second)
+			require.NoError(t, restored.Stop())
+		}
+		runOnEach([]*testcluster.Node{restored, lagging}, (*testcluster.Node).Start)
+		require.ErrorIs(t, f.statFile("/acknowledged"), client.ErrUnavailable)
+		f.leader.Start()
+		require.NoError(t, f.statFile("/acknowledged"))
+	})
+}
+
 // advanceSequence is padStore for a store whose clean shutdown must remain.
 func advanceSequence(t *testing.T, device *memorydisk.Disk) { require.NotNil(t, padStore(t, device)) }
 

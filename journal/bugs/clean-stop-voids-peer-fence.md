@@ -1,11 +1,11 @@
-# A clean stop voids a peer fence, where a crash does not
+# A clean stop voided a peer fence, where a crash did not
 
-Open. An independent tester cut a follower's power, stopped the leader with SIGTERM 8 s later, and then started the follower. The partition had a live majority and no leader.
+An independent tester cut a follower's power, stopped the leader with SIGTERM 8 s later, and then started the follower. The partition had a live majority and no leader.
 With the leader killed instead, it served after 20 s.
 
-The stopping server has a recorded fence, by which the follower could skip it. `HandOverLeaderships` moves the third voter to the next term, and the process exits before it
-records that term. `skipCoveredVoter` refuses the record of the former one.
+The stopping server had a recorded fence, by which the follower could skip it. `HandOverLeaderships` moved the third voter to the next term, and the process exited before it
+recorded that term.
 
-Fix to try: skip the handover of a group whose other live voters are no majority, or record the new coverage before the exit.
+A group that cannot commit without the stopping server now keeps its leader. No rule of the catch-up changes. See [the design](../reboots-beside-faults.md).
 
-Test: `TestKnownBugCleanStopVoidsAPeerFence`.
+Test: `TestCleanStopKeepsAPeerFence`.

@@ -1,11 +1,10 @@
-# A peer fence takes over 6 s if the managers' leader is lost too
+# A peer fence took over 6 s if the managers' leader was lost too
 
-Open. An independent tester stopped a machine with a server and the managers' leader, and cut the other servers' power 6.1 s later. 2 to 5 of 10 partitions had no leader
-until `confirm-disks`. Single runs at 6.6 s and 7.2 s passed.
+An independent tester stopped a machine with a server and the managers' leader, and cut the other servers' power 6.1 s later. 2 to 5 of 10 partitions had no leader
+until `confirm-disks`.
 
-A heartbeat waits 2 s for the silent manager, so `hasManagerContact` turns false, and `addFences` restarts the 3 s of `fenceDelay`. The record follows with a later heartbeat.
+A heartbeat waits 2 s for the silent manager. The server then assumed that it was cut off itself, and restarted the 3 s of `fenceDelay`. The record followed with a later heartbeat.
 
-Fix to try: keep `downTimes` across a short silence of the managers, and send an urgent heartbeat when the coverage has grown. A server that was itself cut off must still not fence
-its peers on its return.
+A server that has a live peer now keeps its timers for 5 s without the managers, and new coverage requests a heartbeat. [The design](../reboots-beside-faults.md) has the gain of each.
 
-Test: `TestKnownBugFenceTakesOverSixSecondsWithoutTheManagersLeader`, which depends on the phase of the heartbeats and shows it in most runs.
+Test: `TestFenceIsRecordedInSixSecondsWithoutTheManagersLeader`, at five phases of the heartbeats.

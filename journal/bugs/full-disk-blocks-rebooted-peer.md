@@ -1,12 +1,10 @@
-# Beside a full or stalled disk, a rebooted server does not rejoin
+# Beside a full or stalled disk, a rebooted server did not rejoin
 
-Open. An independent tester filled one server's disk, and 10 s later cut the power of another. Their shared partitions committed nothing for as long as the disk was full.
+An independent tester filled one server's disk, and 10 s later cut the power of another. Their shared partitions committed nothing for as long as the disk was full.
 With the first server killed instead, they served after 20 s.
 
-The server with the full disk keeps its Raft connections, so `ListDownPeers` omits it and nobody fences it. The rebooted replica needs its log end, which it states only after a sync
-(`mayAnswerQueries`).
+The server with the full disk keeps its Raft connections, so nobody fences it. The rebooted replica needs its log end, which it stated only after a sync.
 
-Fix to try: fence a peer whose disk has been stalled for `fenceDelay`, and lift that fence only when it syncs again; or let a stalled store close its Raft connections.
-Either changes the protection against old disks, and must first be checked in a model of the reboot rules. That was not done.
+From cluster version 4, a store whose disk has been down for 5 s answers without that sync, if the rebooted one could also skip a fenced peer. See [the design](../reboots-beside-faults.md).
 
-Test: `TestKnownBugFullDiskBlocksARebootedPeer`.
+Tests: `TestRebootedServerRejoinsBesideAFullDisk`, `TestStalledFollowerStatesItsDurableLog`, `TestStalledLeaderStatesItsUnsyncedLog`, `TestRolledBackDiskComparesTheLogOfAStalledFollower`.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk"
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
+	"github.com/mulberry-render-works/rangefs/internal/replication/store"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -179,6 +180,101 @@ func (f *fault) rollBackBesideFence() {
 	network.Rejoin(silent.Name)
 	time.Sleep(2 * time.Second)
 	f.requireRepair()
+}
+
+// rollBackCleanStop restores a backup from a clean stop, or from the end of a failed start after it. More starts then fail.
+func (f *fault) rollBackCleanStop() {
+	if !f.requireRepair() {
+		return
+	}
+	restored := f.acquireFrom(f.cluster.Servers())
+	f.stopCleanly(restored)
+	backups := []*memorydisk.Disk{restored.Disk.Clone()}
+	for range f.random.IntN(3) {
+		f.runFailedStart(restored)
+		backups = append(backups, restored.Disk.Clone())
+	}
+	cutManagers := drawElement(f.random, nil, nil, f.cluster.Managers()) // The run then catches up without a claim.
+	for _, manager := range cutManagers {
+		f.cluster.Network.Cut(restored.Name, manager.Name)
+	}
+	restored.Start()
+	time.Sleep(5 * time.Second)
+	f.loseWrites([]*testcluster.Node{restored}, func(*testcluster.Node) {
+		f.allowQuarantine(restored)
+		restored.LosePower()
+		restored.Disk, restored.Clock = drawElement(f.random, backups...), newMachineClock(f.random)
+		if cutManagers == nil { // The claim then protects without the witnesses.
+			f.hideRollback(restored.Disk)
+		}
+		for _, manager := range cutManagers {
+			f.cluster.Network.Heal(restored.Name, manager.Name)
+		}
+		for range f.random.IntN(4) {
+			f.runFailedStart(restored)
+		}
+	})
+}
+
+// rollBackBesideOutage restores a backup of a server while one other, or two of five, are isolated or have a stalled disk.
+// Their outage begins long enough before for a fence, or just before.
+func (f *fault) rollBackBesideOutage() {
+	if !f.requireRepair() {
+		return
+	}
+	servers := f.cluster.Servers()
+	restored, peerCount := f.acquireFrom(servers), 1
+	if len(f.listNodes(servers)) >= 5 {
+		peerCount = 2
+	}
+	f.record()
+	backups := []*memorydisk.Disk{restored.Disk.Clone()}
+	rejoinLagging := func() {}
+	if f.random.IntN(2) == 0 { // Only the restored server and those in the outage then have the last writes.
+		rejoinLagging = f.isolatePeers(restored)
+		time.Sleep(drawDuration(f.random, time.Second, 3*time.Second))
+	}
+	var repairs []func()
+	for range peerCount {
+		f.waitForBurst()
+		if peer := f.acquireFrom(servers); f.random.IntN(3) == 0 {
+			peer.Disk.SetStalled(true)
+			repairs = append(repairs, func() { peer.Disk.SetStalled(false) })
+		} else {
+			f.cluster.Network.Isolate(peer.Name)
+			repairs = append(repairs, func() { f.cluster.Network.Rejoin(peer.Name) })
+		}
+		time.Sleep(drawElement(f.random, 0, time.Second, 6*time.Second, 6*time.Second))
+	}
+	backups = append(backups, restored.Disk.Clone())
+	f.waitForBurst()
+	f.allowQuarantine(restored)
+	restored.LosePower()
+	restored.Disk, restored.Clock = drawElement(f.random, backups[0], backups[0], backups[1]), newMachineClock(f.random)
+	f.hideRollback(restored.Disk)
+	rejoinLagging()
+	restored.Start()
+	unblock := f.blockAllCalls()
+	time.Sleep(witnessTimeout)
+	unblock()
+	time.Sleep(drawDuration(f.random, 2*time.Second, 5*time.Second))
+	for _, repair := range repairs {
+		repair()
+	}
+	time.Sleep(2 * time.Second)
+	f.requireRepair()
+}
+
+// hideRollback writes frames to a server's store until no witness can tell that it is old.
+func (f *fault) hideRollback(device *memorydisk.Disk) {
+	device.SetSyncLatency(0)
+	defer device.SetSyncLatency(f.scenario.SyncTime)
+	padded, err := store.Open(store.Config{FileSystem: device, Directory: "/data", Role: "server", AwaitsWitnesses: true})
+	require.NoError(f.t, err)
+	for range 3000 {
+		require.NoError(f.t, padded.PutMetadata("padding", nil))
+	}
+	require.NoError(f.t, padded.Close())
 }
 
 func (f *fault) allowQuarantine(node *testcluster.Node) {

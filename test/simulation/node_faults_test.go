@@ -54,13 +54,36 @@ func (f *fault) killNode() {
 	f.restartAfterEnd(node, node.Kill)
 }
 
+func (f *fault) stopCleanly(node *testcluster.Node) {
+	if err := node.Stop(); err != nil {
+		f.t.Errorf("%s did not stop cleanly: %v", node.Name, err)
+	}
+}
+
 func (f *fault) stopNode() {
 	node := f.acquireNode()
-	f.restartAfterEnd(node, func() {
-		if err := node.Stop(); err != nil {
-			f.t.Errorf("%s did not stop cleanly: %v", node.Name, err)
-		}
-	})
+	f.restartAfterEnd(node, func() { f.stopCleanly(node) })
+}
+
+// runFailedStart runs a stopped server briefly. It reaches nobody, as with a wrong certificate, or only its peers, or everybody.
+func (f *fault) runFailedStart(node *testcluster.Node) {
+	for _, other := range drawElement(f.random, f.cluster.Nodes(), f.cluster.Managers(), nil) {
+		f.cluster.Network.Cut(node.Name, other.Name)
+		defer f.cluster.Network.Heal(node.Name, other.Name)
+	}
+	node.Start()
+	time.Sleep(drawDuration(f.random, f.scenario.SyncTime/2, 2*time.Second))
+	drawElement(f.random, node.Kill, func() { f.stopCleanly(node) })()
+}
+
+func (f *fault) failStart() {
+	node := f.acquireFrom(f.cluster.Servers())
+	f.record()
+	f.stopCleanly(node)
+	for range 1 + f.random.IntN(3) {
+		f.runFailedStart(node)
+	}
+	node.Start()
 }
 
 func (f *fault) losePower() {

@@ -23,6 +23,7 @@ func getFaultKinds() []faultKind {
 	return []faultKind{
 		{"kill", 6, (*fault).killNode, false},
 		{"stop", 1, (*fault).stopNode, false},
+		{"fail_start", 2, (*fault).failStart, false},
 		{"power_loss", 4, (*fault).losePower, false},
 		{"pause", 6, (*fault).pauseNode, false},
 		{"pause_client", 3, (*fault).pauseClient, false},
@@ -57,6 +58,8 @@ func getFaultKinds() []faultKind {
 		{"wipe", 2, (*fault).wipeDisk, true},
 		{"roll_back", 3, (*fault).rollBackDisk, true},
 		{"roll_back_beside_fence", 3, (*fault).rollBackBesideFence, true},
+		{"roll_back_clean_stop", 2, (*fault).rollBackCleanStop, true},
+		{"roll_back_beside_outage", 2, (*fault).rollBackBesideOutage, true},
 		{"damage_disk", 3, (*fault).damageDisk, true},
 		{"remove_server", 1, (*fault).removeServer, true},
 		{"replace_manager", 1, (*fault).replaceManager, true},

@@ -120,7 +120,7 @@ func (r *rebuilder) isDeclaredLost(record *pb.ServerRecord) bool {
 	})
 }
 
-// retireLostServers records each silent store in LostServers as replaced, so that no rebooted replica waits for it. Unlike a
+// retireLostServers records each silent store in LostServers as replaced. Rebooted replicas still wait for it. Unlike a
 // removed store, it may register again if its disk is found.
 func (r *rebuilder) retireLostServers() {
 	for storeID, record := range r.servers {

@@ -101,10 +101,15 @@ func (g *Group) reviewCatchUp() {
 	}
 }
 
+// needsAnswer is also true if the answer of m has preceded the read of a record that the catch-up needs.
+func (g *Group) needsAnswer(m *member) bool {
+	return m.logEnd == nil || g.hasLostLog(m) || g.hasCoveredVoter() && !g.hasStableAnswer(m) && !g.hasEnoughAnswers()
+}
+
 // isAwaitingLogEnd reports whether a query to a live voter may need a repetition.
 func (g *Group) isAwaitingLogEnd() bool {
 	return g.needsCatchUp.Load() && slices.ContainsFunc(g.members, func(m *member) bool {
-		return g.canReportLogEnd(m) && (m.logEnd == nil || g.hasLostLog(m)) && m.peer.isLive()
+		return g.canReportLogEnd(m) && g.needsAnswer(m) && m.peer.isLive()
 	})
 }
 
@@ -115,11 +120,14 @@ func (g *Group) queryLogEnds(b *groupBatch) {
 		return
 	}
 	for _, m := range g.members {
-		if g.canReportLogEnd(m) && m.peer.isLive() && (m.logEnd == nil || g.hasLostLog(m) || g.leaderID == raft.None) {
+		if g.canReportLogEnd(m) && m.peer.isLive() && (g.needsAnswer(m) || g.leaderID == raft.None) {
 			g.sendFence(m)
 			e := envelope{groupID: g.id, flags: flagRequestsLogEnd}
-			if covered, _ := g.findCoveredVoter(m); covered != nil {
+			if g.hasCoveredVoter() {
 				e.flags |= flagStableMembers
+			}
+			if g.host.acceptsUnwitnessedAnswers.Load() {
+				e.flags |= flagAcceptsUnwitnessed
 			}
 			m.peer.queueMessage(e,
 				&raftpb.Message{Type: kindQuery.Enum(), To: &m.id, From: &g.replicaID})
@@ -138,12 +146,31 @@ func (c *connection) mayAnswerQueries() bool {
 	return c.isQueryWitnessed.Load()
 }
 
+// AcceptUnwitnessedAnswers lets voters whose disks are down answer the catch-up. Like a voter that a peer fence skips, they may
+// forget this run. So the store must not have moved, and the managers must have seen its claim of a clean shutdown, if it has one.
+func (h *Host) AcceptUnwitnessedAnswers() { h.acceptsUnwitnessedAnswers.Store(true) }
+
+func (h *Host) mayAnswerWithoutSync(query *message) bool {
+	return query.flags&flagAcceptsUnwitnessed != 0 && h.isDiskDown.Load()
+}
+
+// answerLogEndQuery states no term that a crash could undo. The sender repeats a query that gets no answer.
+func (g *Group) answerLogEndQuery(b *groupBatch, query *message) {
+	logEnd := g.getLogEnd()
+	switch isDiskDown := g.host.mayAnswerWithoutSync(query); {
+	case isDiskDown && g.leadership == nil:
+		// It has acknowledged no later entry, and could not lead with one. A leader may yet commit its own with lost acknowledgements.
+		logEnd = g.durableLogEnd
+	case g.durableTerm < g.term:
+		return
+	}
+	reportLogEnd(b, query, logEnd, min(g.term, g.durableTerm), g.descriptor, query.flags&flagStableMembers != 0 && g.hasStableMembers())
+}
+
 func (g *Group) stepLogEnd(b *groupBatch, sender *member, m *message) {
 	g.advance(b)
 	if m.flags&flagLogEnd == 0 {
-		if g.durableTerm >= g.term { // Otherwise a crash could undo the answer. The sender repeats its query.
-			reportLogEnd(b, m, g.getLogEnd(), g.term, g.descriptor, m.flags&flagStableMembers != 0 && g.hasStableMembers())
-		}
+		g.answerLogEndQuery(b, m)
 		return
 	}
 	if !g.needsCatchUp.Load() || g.precedesFence(m) {
@@ -151,10 +178,13 @@ func (g *Group) stepLogEnd(b *groupBatch, sender *member, m *message) {
 	}
 	isFirstAnswer := sender.logEnd == nil
 	sender.logEnd, sender.reportedVersion = &logPosition{m.logTerm, m.index}, m.configurationVersion
-	replacesAnswer := g.skipCoveredVoter(sender, m)
+	if sender.stableTerm = 0; m.flags&flagStableMembers != 0 {
+		sender.stableTerm = m.term
+	}
+	coveredTerm := g.skipCoveredVoters()
 	g.adoptTerm(b, m.term)
 	// The first answer covers the votes before the reboot. With later ones, a candidate could be refused in every term.
-	if (isFirstAnswer || replacesAnswer) && m.term == g.term && m.term > initialTerm {
+	if (isFirstAnswer && m.term == g.term || coveredTerm == g.term) && g.term > initialTerm {
 		g.abstain(b)
 	}
 }
@@ -172,7 +202,7 @@ func (g *Group) abstain(b *groupBatch) {
 	g.advance(b)
 }
 
-// reportStoredLogEnd answers request for a replica that is absent or has failed. g is the local replica of the group, or
+// reportStoredLogEnd answers request for a replica that is absent, loading or failed. g is the local replica of the group, or
 // nil. Unless it is damaged, a failed replica may be loaded again, and may hold the only copy of a committed entry.
 func reportStoredLogEnd(b *groupBatch, request *message, g *Group) {
 	if g == nil || g.replicaID != request.to || g.isDamaged.Load() {
@@ -205,7 +235,8 @@ func (h *Host) reviewCatchUp() {
 	}
 	groupIDs := h.listMissingReplicas(*recorded)
 	for _, g := range h.Groups() {
-		if g.needsCatchUp.Load() {
+		// EndCatchUp sets isDiskCurrent before it ends the catch-up of a group.
+		if needsCatchUp, isCurrent := g.needsCatchUp.Load(), h.isDiskCurrent.Load(); isCurrent && !g.isAcceptedByQuorum() || !isCurrent && needsCatchUp {
 			groupIDs = append(groupIDs, g.id)
 		}
 	}

@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"math"
+	"strings"
 	"testing"
 	"time"
 
@@ -347,4 +348,124 @@ func TestWaiverCoversAVoterThatTheReplicaDoesNotKnow(t *testing.T) {
 		host.WaiveAnswers([]uint64{added.storeID})
 		require.Equal(t, count+1, c.mustIncrement(c.waitForLeader(leader), 1))
 	}, awaitManagers)
+}
+
+// The stalled follower holds an entry in memory that the leader has lost with its power, and that no candidate can have.
+func TestStalledFollowerStatesItsDurableLog(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		rebooted, stalled, third := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		count := c.mustIncrement(rebooted, 1)
+		c.waitForCount(count, c.nodes...)
+		stalled.disk.SetStalled(true)
+		backup := rebooted.disk.Clone()
+		c.network.Cut(rebooted.name, third.name)
+		c.startProposal(rebooted.group(), 100)
+		time.Sleep(200 * time.Millisecond)
+		rebooted.rebootWithUnwitnessedDisk(backup)
+		c.network.HealAll()
+		time.Sleep(2 * downDiskThreshold)
+		require.Equal(t, []uint64{stalled.storeID}, rebooted.group().ListAwaitedStores())
+		rebooted.host.Load().AcceptUnwitnessedAnswers()
+		require.Equal(t, count+1, c.mustIncrement(c.waitForLeader(rebooted, third), 1))
+	})
+}
+
+// Only the stalled follower has the entries that the restored leader has lost.
+func TestRolledBackDiskComparesTheLogOfAStalledFollower(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		restored, stalled, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		c.waitForCount(c.mustIncrement(restored, 1), c.nodes...)
+		lagging.crash()
+		backup := restored.disk.Clone()
+		count := c.mustIncrement(restored, 10)
+		stalled.disk.SetStalled(true)
+		restored.rebootWithUnwitnessedDisk(backup)
+		restored.host.Load().AcceptUnwitnessedAnswers()
+		lagging.start()
+		time.Sleep(4 * downDiskThreshold)
+		require.Nil(t, restored.group().Status().Leader)
+		stalled.disk.SetStalled(false)
+		time.Sleep(time.Second)
+		require.Equal(t, count+1, c.mustIncrement(c.waitForLeader(c.nodes...), 1))
+	})
+}
+
+// The leader holds an acknowledgement that the restored replica has lost, and counts it when its own sync ends.
+func TestStalledLeaderStatesItsUnsyncedLog(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leader, restored, lagging := c.nodes[0], c.nodes[1], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		c.waitForCount(c.mustIncrement(leader, 1), c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		lagging.disk.SetStalled(true) // The leader then has no quorum to yield to.
+		backup, syncedIndex := restored.disk.Clone(), leader.group().publishedCommitIndex.Load()
+		leader.disk.SetStalled(true)
+		c.startProposal(leader.group(), 100)
+		time.Sleep(2 * downDiskThreshold)
+		restored.rebootWithUnwitnessedDisk(backup)
+		restored.host.Load().AcceptUnwitnessedAnswers()
+		var stated *logPosition
+		c.waitUntil("the leader has answered", func() bool {
+			g := restored.group()
+			require.NoError(t, g.execute(t.Context(), func(*groupBatch) error { stated = g.getMember(1).logEnd; return nil }))
+			return stated != nil
+		})
+		require.True(t, leader.group().Status().IsLeader)
+		require.Greater(t, stated.index, syncedIndex)
+	})
+}
+
+func (n *testNode) blockLoads() (unblock func()) {
+	unblocked := make(chan struct{})
+	n.disk.SetFault(func(operation memorydisk.Operation, path string) error {
+		if operation == memorydisk.OperationRead && strings.HasSuffix(path, ".checkpoint") {
+			<-unblocked
+		}
+		return nil
+	})
+	return func() { close(unblocked) }
+}
+
+func TestAcceptedClaimLastsBeforeTheReplicaHasLoaded(t *testing.T) {
+	for name, hasCounter := range map[string]bool{"restart": true, "reboot": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, c *testCluster) {
+				stopped := c.nodes[0]
+				c.createGroups(1, c.nodes...)
+				c.waitForCount(c.compactLog(stopped, 50), c.nodes...)
+				c.nodes[2].crash()
+				require.NoError(t, stopped.store.RecordCleanShutdown(1, true))
+				stopped.close()
+				if stopped.mayHaveOldDisk = true; !hasCounter {
+					stopped.disk = stopped.disk.Crash()
+				}
+				defer stopped.blockLoads()()
+				c.network.Isolate(stopped.name)
+				stopped.start()
+				stopped.host.Load().EndCatchUp()
+				time.Sleep(time.Second)
+				require.Equal(t, !hasCounter, stopped.store.NeedsCatchUp())
+				c.network.Rejoin(stopped.name)
+				c.waitUntil("the store has caught up", func() bool { return !stopped.store.NeedsCatchUp() })
+				require.Nil(t, stopped.group().StateMachine())
+			}, checkpointOften)
+		})
+	}
+}
+
+func TestLoadingReplicaStatesItsStoredLog(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		rebooted, loading := c.nodes[0], c.nodes[2]
+		c.createGroups(1, c.nodes...)
+		count := c.compactLog(rebooted, 50)
+		c.waitForCount(count, c.nodes...)
+		loading.crash()
+		defer loading.blockLoads()()
+		loading.start()
+		rebooted.rebootWithDisk(rebooted.disk.Clone())
+		require.Equal(t, count+1, c.mustIncrement(c.waitForLeader(c.nodes[:2]...), 1))
+		require.Nil(t, loading.group().StateMachine())
+	}, checkpointOften)
 }

@@ -49,6 +49,8 @@ const (
 	flagLogEnd
 	// flagStableMembers, with flagRequestsLogEnd, asks whether the log has no unapplied change of members. The answer has it if so.
 	flagStableMembers
+	// flagAcceptsUnwitnessed, with flagRequestsLogEnd, lets a store whose disk is down answer without a sync.
+	flagAcceptsUnwitnessed
 )
 
 // Flags of a heartbeat.

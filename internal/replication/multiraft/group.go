@@ -98,6 +98,8 @@ type Group struct {
 	appliedIndex, appliedTerm uint64
 	// durableTerm is the highest term that this replica will recover.
 	durableTerm uint64
+	// durableLogEnd is where the log ended at the last completed write.
+	durableLogEnd logPosition
 	// durableVersion is a configuration version that this replica has applied and will recover.
 	durableVersion uint64
 	// isSlow is true if the last apply exceeded maxInlineDuration.
@@ -233,6 +235,7 @@ func (g *Group) startRaft(b *groupBatch) {
 	status := raw.BasicStatus()
 	g.commitIndex, g.durableTerm = status.GetCommit(), status.GetTerm()
 	g.lastIndex, _ = (*logStorage)(g).LastIndex()
+	g.durableLogEnd = g.getLogEnd()
 	g.setRole(b, status.GetTerm(), raft.None, raft.StateFollower)
 }
 

@@ -62,6 +62,8 @@ type Host struct {
 	// waivedStoreIDs holds the argument of WaiveAnswers, or is nil. EndCatchUp sets isDiskCurrent.
 	waivedStoreIDs atomic.Pointer[[]uint64]
 	isDiskCurrent  atomic.Bool
+	// acceptsUnwitnessedAnswers is set by AcceptUnwitnessedAnswers.
+	acceptsUnwitnessedAnswers atomic.Bool
 
 	config     Config
 	store      *store.Store

@@ -30,6 +30,8 @@ type member struct {
 	logEnd *logPosition
 	// reportedVersion is the configuration version in that answer.
 	reportedVersion uint64
+	// stableTerm is the term in that answer if it has flagStableMembers, or 0.
+	stableTerm uint64
 	// refusesConfirmations is true from a refused confirmationRequest until the member next supports the leader.
 	refusesConfirmations atomic.Bool
 	// announcedCommitIndex is the last commit index that SendCommitIndex has sent. awaitsCommitIndex requests another.

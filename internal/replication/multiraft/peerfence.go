@@ -6,31 +6,42 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
-// In a group of three, a rebooted replica needs the answers of both other voters, since it may have committed an entry
-// with either. A peer fence removes that need for a voter that was already down: this store refuses all connections to
-// it, and then waits until the third voter has everything that the two could have committed. The group is then covered.
-// The agent records both facts at the managers. A record holds only while the third voter has its term and its members,
-// so a new term voids it without the managers. See journal/peer-fences.md.
+// A rebooted replica needs an answer from each quorum with which it may have committed an entry. A peer fence removes that
+// need for a voter that was already down: this store refuses all connections to it, and then waits until the other voters have
+// everything that the two could have committed. The group is then covered. The agent records both facts at the managers.
+// A record holds only while those voters have its term and its members, so a new term voids it without the managers.
+// See journal/peer-fences.md.
 
-const fencedGroupSize = 3
+// minFencedGroupSize is the only count of voters that is recorded below cluster version 4.
+const minFencedGroupSize = 3
 
 var errFenced = errors.New("the peer is fenced")
 
 // peerFences is the state of a host.
 type peerFences struct {
-	// hasReturned has a key for each fenced store. The value is true if it has connected since TakeReturnedPeers.
-	// Host.mutex guards it and onReturn.
-	hasReturned map[uint64]bool
-	onReturn    func()
+	// contacts has a key for each fenced store. Host.mutex guards it and onReturn.
+	contacts map[uint64]fencedContact
+	onReturn func()
 	// mayBeIncomplete is true while the disk may have lost a fence of which the managers have a record. A catch-up
 	// then voids all such records by a term fence.
 	mayBeIncomplete atomic.Bool
 	// recorded holds the argument of SetRecordedFences, or is nil.
 	recorded atomic.Pointer[map[coveredPeer]*pb.CoveredGroup]
+}
+
+// fencedContact describes the refused connections of the last run of a fenced store.
+type fencedContact struct {
+	startSequence       uint64
+	firstTime, lastTime time.Duration
+	// isNew is true if the store has connected since TakeReturnedPeers.
+	isNew bool
 }
 
 type coveredPeer struct{ groupID, storeID uint64 }
@@ -75,13 +86,13 @@ func SelectLaterCoverage(a, b *pb.CoveredGroup) *pb.CoveredGroup {
 func (h *Host) SetFences(storeIDs []uint64) {
 	var dropped []*connection
 	h.mutex.Lock()
-	previous := h.fences.hasReturned
-	h.fences.hasReturned = map[uint64]bool{}
+	previous := h.fences.contacts
+	h.fences.contacts = map[uint64]fencedContact{}
 	for _, storeID := range storeIDs {
-		h.fences.hasReturned[storeID] = previous[storeID]
+		h.fences.contacts[storeID] = previous[storeID]
 	}
 	for storeID, p := range h.peers {
-		if _, isFenced := h.fences.hasReturned[storeID]; isFenced {
+		if _, isFenced := h.fences.contacts[storeID]; isFenced {
 			p.mutex.Lock()
 			if p.connection != nil {
 				dropped = append(dropped, p.connection)
@@ -102,33 +113,46 @@ func (h *Host) SetFences(storeIDs []uint64) {
 	}
 }
 
-func (h *Host) refusePeer(storeID uint64) bool {
+func (h *Host) refusePeer(remote *rpc.Peer) bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.refusePeerLocked(storeID)
+	return h.refusePeerLocked(remote)
 }
 
-// refusePeerLocked reports whether a new connection to storeID must be closed, and notes that the store is reachable.
-func (h *Host) refusePeerLocked(storeID uint64) bool {
-	hasReturned, isFenced := h.fences.hasReturned[storeID]
-	if isFenced && !hasReturned {
-		h.fences.hasReturned[storeID] = true
+// refusePeerLocked reports whether a new connection to remote must be closed, and notes that the store is reachable.
+func (h *Host) refusePeerLocked(remote *rpc.Peer) bool {
+	previous, isFenced := h.fences.contacts[remote.StoreID]
+	if !isFenced {
+		return false
+	}
+	now := h.clock.Now()
+	contact := fencedContact{startSequence: remote.StartSequence, firstTime: now, lastTime: now, isNew: true}
+	if previous.startSequence == remote.StartSequence {
+		contact.firstTime = previous.firstTime
+	}
+	if h.fences.contacts[remote.StoreID] = contact; !previous.isNew {
 		h.fences.onReturn()
 	}
-	return isFenced
+	return true
 }
 
-// TakeReturnedPeers returns the fenced stores that were reachable since the last call.
-func (h *Host) TakeReturnedPeers() (storeIDs []uint64) {
+// TakeReturnedPeers returns, by store id, the fenced stores that were reachable since the last call, and for how long each is
+// known to have run.
+func (h *Host) TakeReturnedPeers() map[uint64]time.Duration {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for storeID, hasReturned := range h.fences.hasReturned {
-		if hasReturned {
-			storeIDs, h.fences.hasReturned[storeID] = append(storeIDs, storeID), false
+	uptimes := map[uint64]time.Duration{}
+	for storeID, contact := range h.fences.contacts {
+		if contact.isNew {
+			contact.isNew = false
+			uptimes[storeID], h.fences.contacts[storeID] = contact.lastTime-contact.firstTime, contact
 		}
 	}
-	return storeIDs
+	return uptimes
 }
+
+// HasLivePeer reports whether any store is connected.
+func (h *Host) HasLivePeer() bool { return slices.ContainsFunc(h.listPeers(), (*peer).isLive) }
 
 // ListDownPeers returns the unreachable stores that share groups with this one.
 func (h *Host) ListDownPeers() (storeIDs []uint64) {
@@ -147,9 +171,9 @@ func (h *Host) ListSharedGroups(storeID uint64) []*Group {
 	return slices.DeleteFunc(h.Groups(), func(g *Group) bool { return findMemberByStore(g.GetLatestDescriptor(), storeID) == nil })
 }
 
-// hasThreeVoters is false for a joint configuration.
-func hasThreeVoters(descriptor *pb.GroupDescriptor) bool {
-	return countVoters(descriptor) == fencedGroupSize && FindOutgoingVoter(descriptor) == nil
+// isCoverable is false for a joint configuration.
+func isCoverable(descriptor *pb.GroupDescriptor) bool {
+	return countVoters(descriptor) >= minFencedGroupSize && FindOutgoingVoter(descriptor) == nil
 }
 
 func isVoterStore(descriptor *pb.GroupDescriptor, storeID uint64) bool {
@@ -157,18 +181,23 @@ func isVoterStore(descriptor *pb.GroupDescriptor, storeID uint64) bool {
 	return member != nil && !member.IsLearner
 }
 
-// HasThreeVoters reports whether the voters are this replica, one on storeID, and a third. It does not block.
-func (g *Group) HasThreeVoters(storeID uint64) bool {
+// IsCoverable reports whether the voters are this replica, one on storeID, and at least a third. It does not block.
+func (g *Group) IsCoverable(storeID uint64) bool {
 	descriptor := g.GetLatestDescriptor()
-	return hasThreeVoters(descriptor) && isVoterStore(descriptor, storeID) && isVoterStore(descriptor, g.host.storeID)
+	return isCoverable(descriptor) && isVoterStore(descriptor, storeID) && isVoterStore(descriptor, g.host.storeID)
 }
 
-// MayBeCovered reports whether HasThreeVoters is true, this replica has caught up, and it or the third leads. It does not block.
+// MayBeCovered reports whether IsCoverable is true, this replica has caught up, and a voter other than storeID leads. It does not block.
 func (g *Group) MayBeCovered(storeID uint64) bool {
 	status := g.Status()
 	return status.Leader != nil && status.Leader.StoreId != storeID && isVoterStore(status.Descriptor, status.Leader.StoreId) &&
 		!g.needsCatchUp.Load() && !g.MayBeDiscarded() && status.Descriptor.ConfigurationVersion == g.GetLatestDescriptor().ConfigurationVersion &&
-		g.HasThreeVoters(storeID)
+		g.IsCoverable(storeID)
+}
+
+// MayRecordCoverage reports whether every server would void a record of this group before it lifts the fence. It does not block.
+func (g *Group) MayRecordCoverage() bool {
+	return g.host.config.GetClusterVersion() >= schema.Version4 || countVoters(g.GetLatestDescriptor()) == minFencedGroupSize
 }
 
 // CoverageTarget is the end of a leader's log at some time after a fence began. The zero value means that none is set.
@@ -177,8 +206,8 @@ type CoverageTarget struct{ term, index, configurationVersion uint64 }
 // CheckCoverage returns the term and the configuration in which the group is covered, or nil. The store storeID must have
 // been fenced since before the first call with target.
 //
-// A third voter that leads has synced its term, and every entry that is ever committed in an earlier one. One that
-// follows this replica must have acknowledged the whole log as of some time after the fence.
+// Another voter that leads has synced its term, and every entry that is ever committed in an earlier one. If this replica
+// leads, a quorum without storeID must have acknowledged the whole log as of some time after the fence.
 func (g *Group) CheckCoverage(ctx context.Context, storeID uint64, target *CoverageTarget) (covered *pb.CoveredGroup) {
 	_ = g.execute(ctx, func(b *groupBatch) error { // After an error, the group is not covered.
 		g.advance(b)
@@ -189,8 +218,9 @@ func (g *Group) CheckCoverage(ctx context.Context, storeID uint64, target *Cover
 		if target.term != g.term || target.configurationVersion != version {
 			*target = CoverageTarget{g.term, g.lastIndex, version}
 		}
-		if g.leadership == nil || slices.ContainsFunc(g.members, func(m *member) bool {
-			return m.isVoter() && m.peer.storeID != storeID && m.matchIndex >= target.index
+		if g.leadership == nil || IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
+			m := g.getMember(voter.ReplicaId)
+			return m == nil || m.peer.storeID != storeID && m.matchIndex >= target.index // nil is this replica.
 		}) {
 			covered = &pb.CoveredGroup{GroupId: g.id, ConfigurationVersion: version, Term: g.term}
 		}
@@ -214,31 +244,51 @@ func (g *Group) EndTerm(ctx context.Context, term uint64) {
 	})
 }
 
-// findCoveredVoter returns the voter for which third can answer in the applied configuration, and the term of that record.
-func (g *Group) findCoveredVoter(third *member) (covered *member, term uint64) {
+// getCoveredTerm returns the term of the record of a fence between this store and m in the applied configuration, or 0.
+func (g *Group) getCoveredTerm(m *member) uint64 {
 	recorded := g.host.fences.recorded.Load()
-	if recorded == nil || !g.isVoter || !third.isVoter() || !hasThreeVoters(g.descriptor) {
-		return nil, 0
+	if recorded == nil || !g.isVoter || !m.isVoter() || !isCoverable(g.descriptor) {
+		return 0
 	}
-	for _, m := range g.members {
-		if record := (*recorded)[coveredPeer{g.id, m.peer.storeID}]; m != third && m.isVoter() && record.GetConfigurationVersion() == g.descriptor.ConfigurationVersion {
-			return m, record.Term
-		}
+	if record := (*recorded)[coveredPeer{g.id, m.peer.storeID}]; record.GetConfigurationVersion() == g.descriptor.ConfigurationVersion {
+		return record.Term
 	}
-	return nil, 0
+	return 0
 }
 
-// skipCoveredVoter examines an answer of third, and reports whether the catch-up skips the other voter from now on. Only a
-// query that follows the read of the records asks for flagStableMembers. With other voters, the two ends of a fence could
-// have committed an entry through a new leader; third has the first change of members since the fence, applied or not.
-func (g *Group) skipCoveredVoter(third *member, answer *message) bool {
-	covered, term := g.findCoveredVoter(third)
-	if covered == nil || covered.isSkipped || third.isSkipped || g.hasLostLog(third) ||
-		answer.flags&flagStableMembers == 0 || answer.term != term || answer.configurationVersion != g.descriptor.ConfigurationVersion {
-		return false
+func (g *Group) hasCoveredVoter() bool {
+	return slices.ContainsFunc(g.members, func(m *member) bool { return g.getCoveredTerm(m) != 0 })
+}
+
+// hasStableAnswer reports whether the voter m has answered in the applied configuration, and has no later change of members.
+// With other voters, the two ends of a fence could have committed an entry through a new leader. Only a query that follows the
+// read of the records asks for flagStableMembers.
+func (g *Group) hasStableAnswer(m *member) bool {
+	return m.isVoter() && m.stableTerm != 0 && m.reportedVersion == g.descriptor.ConfigurationVersion && !g.hasLostLog(m)
+}
+
+// skipCoveredVoters makes the catch-up skip the voters without a stable answer, if the others form a quorum with this replica,
+// and each has a record in the highest term of those answers. It returns that term, or 0. One record is not enough for two
+// silent voters, since the one without a fence could have led both the other and this replica.
+func (g *Group) skipCoveredVoters() (term uint64) {
+	var silent []*member
+	for _, m := range g.members {
+		switch {
+		case m.isSkipped:
+			return 0
+		case g.hasStableAnswer(m):
+			term = max(term, m.stableTerm)
+		case m.isVoter():
+			silent = append(silent, m)
+		}
 	}
-	covered.isSkipped = true
-	return true
+	if len(silent) == 0 || 2*len(silent) >= countVoters(g.descriptor) || slices.ContainsFunc(silent, func(m *member) bool { return g.getCoveredTerm(m) != term }) {
+		return 0
+	}
+	for _, m := range silent {
+		m.isSkipped = true
+	}
+	return term
 }
 
 // hasStableMembers reports whether the log has no unapplied change of members. It is false if that needs a long read.

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -18,6 +19,8 @@ type pendingWrite struct {
 	configurationVersion uint64
 	// term is not 0 if the write stores a hard state.
 	term uint64
+	// logEnd is not zero if the write stores entries or a snapshot.
+	logEnd logPosition
 }
 
 // advance runs the library until it has nothing to do. Messages go out before entries apply, so
@@ -155,6 +158,10 @@ func (g *Group) writeLog(m *raftpb.Message, mustSync bool) {
 	if m.Snapshot != nil {
 		g.installSnapshot(state)
 		write.configurationVersion, mustSync = g.descriptor.ConfigurationVersion, true
+		write.logEnd = logPosition{m.Snapshot.GetMetadata().GetTerm(), m.Snapshot.GetMetadata().GetIndex()}
+	}
+	if count := len(m.Entries); count > 0 {
+		write.logEnd = logPosition{m.Entries[count-1].GetTerm(), m.Entries[count-1].GetIndex()}
 	}
 	if mustSync {
 		g.pendingWrites = append(g.pendingWrites, write)
@@ -197,6 +204,7 @@ func (h *Host) finishCompletions() {
 func (g *Group) completeWrites(b *groupBatch, count int) {
 	for _, write := range g.pendingWrites[:count] {
 		g.durableTerm = max(g.durableTerm, write.term)
+		g.durableLogEnd = cmp.Or(write.logEnd, g.durableLogEnd)
 		g.releaseResponses(write.responses)
 		if write.configurationVersion != 0 {
 			g.durableVersion = max(g.durableVersion, write.configurationVersion)

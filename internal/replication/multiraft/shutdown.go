@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 const (
@@ -17,6 +18,9 @@ const (
 
 // HandOverLeaderships prepares a shutdown. The host refuses further transfers to itself, and calls transfer for
 // each group that it leads, until ctx ends or no such group has a live voter whose host is not stopping too.
+//
+// A group that cannot commit without this store keeps its leader. A successor could not serve, and its term would void the
+// records of this store's peer fences, by which the voter that is down can rejoin.
 func (h *Host) HandOverLeaderships(ctx context.Context, transfer func(ctx context.Context, group *Group, replicaID uint64) error) {
 	h.announceStop()
 	// The first pause lets hosts that stop together hear of each other.
@@ -61,7 +65,7 @@ func (h *Host) announceStop() {
 // listSuccessors returns the voters that can take over now, and whether any can once it has caught up.
 func (g *Group) listSuccessors(ctx context.Context) (replicaIDs []uint64, hasCandidate bool) {
 	_ = g.execute(context.WithoutCancel(ctx), func(*groupBatch) error { // A stopped group has no successor.
-		if g.leadership == nil || !g.hasLiveQuorum() {
+		if g.leadership == nil || !g.hasQuorumWithoutThisReplica() {
 			return nil
 		}
 		for _, m := range g.members {
@@ -74,4 +78,11 @@ func (g *Group) listSuccessors(ctx context.Context) (replicaIDs []uint64, hasCan
 		return nil
 	})
 	return replicaIDs, hasCandidate
+}
+
+func (g *Group) hasQuorumWithoutThisReplica() bool {
+	return IsQuorum(g.descriptor, func(voter *pb.GroupMember) bool {
+		m := g.getMember(voter.ReplicaId)
+		return m != nil && m.peer.isLive() && !m.peer.isDiskDown.Load()
+	})
 }

@@ -21,11 +21,13 @@ const followerApplyCount = 8
 func (h *Host) deliver(b *groupBatch, m *message, size int) {
 	h.counters.messagesReceived.Add(1)
 	g := h.GetGroup(m.groupID)
-	if g == nil || g.replicaID != m.to || g.hasFailed.Load() {
-		// A deleted replica is silent: it has a successor that the sender does not know.
-		if m.kind == kindQuery && m.flags&flagRequestsLogEnd != 0 && !h.store.IsReplicaDeleted(m.groupID, m.to) {
-			reportStoredLogEnd(b, m, g)
-		}
+	isRunning := g != nil && g.replicaID == m.to && !g.hasFailed.Load()
+	// A deleted replica is silent: it has a successor that the sender does not know. One that loads may never finish, and the
+	// sender has lifted its fence against it.
+	if m.kind == kindQuery && m.flags&flagRequestsLogEnd != 0 && (!isRunning || !g.isLoaded.Load()) && !h.store.IsReplicaDeleted(m.groupID, m.to) {
+		reportStoredLogEnd(b, m, g)
+	}
+	if !isRunning {
 		return
 	}
 	g.mutex.Lock()

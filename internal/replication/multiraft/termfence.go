@@ -45,7 +45,7 @@ func (g *Group) tickFence(b *groupBatch) {
 		return
 	}
 	for _, m := range g.members {
-		m.logEnd = nil // First, or the answers from before the fence would let the replica serve in its term.
+		m.logEnd, m.stableTerm = nil, 0 // First, or the answers from before the fence would let the replica serve in its term.
 	}
 	g.fence.term = g.term + 1
 	g.adoptTerm(b, g.fence.term)

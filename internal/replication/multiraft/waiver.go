@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/replication/store"
 )
 
@@ -21,10 +22,29 @@ func (h *Host) WaiveAnswers(storeIDs []uint64) {
 	h.wakeCatchUps()
 }
 
-// EndCatchUp makes every replica skip its catch-up.
+// EndCatchUp makes every replica skip its catch-up in this run. Unless the counter has vouched for the disk, later runs skip
+// it only in the groups for which isAcceptedByQuorum has been true.
 func (h *Host) EndCatchUp() {
 	h.isDiskCurrent.Store(true)
+	if _, wasCaughtUp := h.store.GetCleanShutdown(); wasCaughtUp {
+		h.store.NotifyDurable(h.store.MarkCaughtUp)
+	}
 	h.wakeCatchUps()
+}
+
+// isAcceptedByQuorum reports whether the voters that are connected to this run form a quorum with it. It does not block.
+//
+// An earlier run from the same clean shutdown may have voted without a claim. Each quorum then has a witness of that run,
+// which refuses this one by its start sequence. It would accept a later run, whose sequence has grown.
+func (g *Group) isAcceptedByQuorum() bool {
+	h := g.host
+	descriptor := g.GetLatestDescriptor()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return IsQuorum(descriptor, func(voter *pb.GroupMember) bool {
+		p := h.peers[voter.StoreId]
+		return voter.StoreId == h.storeID || p != nil && p.isLive()
+	})
 }
 
 func (h *Host) wakeCatchUps() {

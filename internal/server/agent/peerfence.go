@@ -25,6 +25,10 @@ const (
 	// fenceDelay exceeds the restart of a process.
 	fenceDelay          = 3 * time.Second
 	fenceReviewInterval = 250 * time.Millisecond
+	// minUptime is how long a peer must run to end its outage. It suffices to answer the queries of a catch-up.
+	minUptime = 500 * time.Millisecond
+	// managerFailoverTimeout exceeds the silence of the managers after the loss of their leader.
+	managerFailoverTimeout = heartbeatInterval + heartbeatTimeout + time.Second
 	// deletionTimeout is the wait for the managers to delete a record, after which elections void it.
 	deletionTimeout = 2 * time.Second
 	// coverageTimeout bounds the wait of one review for busy groups.
@@ -39,6 +43,8 @@ type peerFence struct {
 	targets map[uint64]*multiraft.CoverageTarget
 	// hasUnknownRecord is true while an earlier run may have recorded more than covered.
 	hasUnknownRecord bool
+	// requiredUptime is how long a run of the peer must have lasted to end the fence.
+	requiredUptime time.Duration
 	// endTime is when the peer returned, or zero. From then on, nothing more is recorded.
 	endTime time.Duration
 	// lastTerms holds, by group id, a term from after endTime, and so above or at that of every record.
@@ -49,11 +55,21 @@ func newPeerFence() *peerFence {
 	return &peerFence{covered: map[uint64]*pb.CoveredGroup{}, targets: map[uint64]*multiraft.CoverageTarget{}, lastTerms: map[uint64]uint64{}}
 }
 
+// peerOutage lasts until the peer has been up for minUptime.
+type peerOutage struct {
+	// downTime is the first review that found the peer down, or the last that found it fenced.
+	downTime time.Duration
+	// upTime is the first of the consecutive reviews that have found it up, or zero.
+	upTime time.Duration
+	// hasReturned is true if the peer has been up, or was fenced and is no longer.
+	hasReturned bool
+}
+
 // fenceKeeper is shared by its reviews and the heartbeat loop.
 type fenceKeeper struct {
 	agent *Agent
-	// downTimes holds the first review that found each peer down, since the managers were last silent.
-	downTimes map[uint64]time.Duration
+	// outages is by store id.
+	outages map[uint64]*peerOutage
 
 	// mutex is held across no wait for the disk.
 	mutex  sync.Mutex
@@ -68,7 +84,7 @@ type fenceKeeper struct {
 
 // loadFences must precede the start of the host.
 func (k *fenceKeeper) loadFences(a *Agent) error {
-	k.agent, k.fences, k.downTimes = a, map[uint64]*peerFence{}, map[uint64]time.Duration{}
+	k.agent, k.fences, k.outages = a, map[uint64]*peerFence{}, map[uint64]*peerOutage{}
 	var stored pb.FenceSet
 	local := a.Node.Store
 	encoded, _ := local.GetMetadata(fencesKey)
@@ -152,7 +168,9 @@ func (k *fenceKeeper) reviewPeers(ctx context.Context) error {
 		case fence.endTime == 0 && len(groups) == 0:
 			fence.endTime = now
 		case fence.endTime == 0:
-			fence.extendCoverage(ctx, storeID, groups)
+			if fence.extendCoverage(ctx, storeID, groups) {
+				a.setFlag(&a.hasUpdateRequest)
+			}
 		case now-fence.endTime >= deletionTimeout && fence.voidRecord(ctx, storeID, groups):
 			k.liftFence(storeID)
 			isChanged = true
@@ -164,27 +182,47 @@ func (k *fenceKeeper) reviewPeers(ctx context.Context) error {
 	return nil
 }
 
+// updateOutages must be called with the mutex.
+func (k *fenceKeeper) updateOutages(downPeers []uint64, now time.Duration) {
+	for _, storeID := range downPeers {
+		if k.outages[storeID] == nil {
+			k.outages[storeID] = &peerOutage{downTime: now}
+		}
+	}
+	for storeID, outage := range k.outages {
+		switch {
+		case k.fences[storeID] != nil:
+			*outage = peerOutage{downTime: now, hasReturned: true}
+		case slices.Contains(downPeers, storeID):
+			outage.upTime = 0
+		case outage.upTime == 0:
+			outage.upTime, outage.hasReturned = now, true
+		case now-outage.upTime >= minUptime:
+			delete(k.outages, storeID)
+		}
+	}
+}
+
 // addFences returns the fences that it has added and queued for the disk.
 func (k *fenceKeeper) addFences(downPeers []uint64) (added []*peerFence, err error) {
 	a := k.agent
-	if !a.hasManagerContact(managerContactTimeout) || a.Node.GetClusterVersion() < schema.Version3 {
-		clear(k.downTimes) // This server may be the one that is cut off.
+	hasContact := a.hasManagerContact(managerContactTimeout)
+	if !hasContact && (!a.hasManagerContact(managerFailoverTimeout) || !a.Host.HasLivePeer()) || a.Node.GetClusterVersion() < schema.Version3 {
+		clear(k.outages) // This server may be the one that is cut off.
 		return nil, nil
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
 	now := a.Node.Clock.Now()
-	maps.DeleteFunc(k.downTimes, func(storeID uint64, _ time.Duration) bool {
-		return !slices.Contains(downPeers, storeID) || k.fences[storeID] != nil
-	})
+	k.updateOutages(downPeers, now)
 	for _, storeID := range downPeers {
-		if _, isKnown := k.downTimes[storeID]; !isKnown {
-			k.downTimes[storeID] = now
-		}
-		if now-k.downTimes[storeID] >= fenceDelay &&
-			slices.ContainsFunc(a.Host.ListSharedGroups(storeID), func(g *multiraft.Group) bool { return g.MayBeCovered(storeID) }) {
-			k.fences[storeID] = newPeerFence()
-			added = append(added, k.fences[storeID])
+		if outage := k.outages[storeID]; hasContact && now-outage.downTime >= fenceDelay &&
+			slices.ContainsFunc(a.Host.ListSharedGroups(storeID), func(g *multiraft.Group) bool { return g.MayBeCovered(storeID) && g.MayRecordCoverage() }) {
+			fence := newPeerFence()
+			if outage.hasReturned { // Otherwise a peer that fails at each start would end each fence.
+				fence.requiredUptime = minUptime
+			}
+			k.fences[storeID], added = fence, append(added, fence)
 			a.Node.Logger.Info("fencing a peer that is down", "store", storeID)
 		}
 	}
@@ -211,8 +249,8 @@ func (k *fenceKeeper) markDurable(ctx context.Context, fences []*peerFence) erro
 }
 
 func (k *fenceKeeper) endReturnedFences() {
-	for _, storeID := range k.agent.Host.TakeReturnedPeers() {
-		if fence := k.fences[storeID]; fence.endTime == 0 {
+	for storeID, uptime := range k.agent.Host.TakeReturnedPeers() {
+		if fence := k.fences[storeID]; fence.endTime == 0 && uptime >= fence.requiredUptime {
 			fence.endTime = k.agent.Node.Clock.Now()
 		}
 	}
@@ -234,24 +272,25 @@ func (f *peerFence) checkCoverage(ctx context.Context, storeID uint64, group *mu
 	return group.CheckCoverage(ctx, storeID, f.targets[group.ID()])
 }
 
-func (f *peerFence) extendCoverage(ctx context.Context, storeID uint64, groups []*multiraft.Group) {
+func (f *peerFence) extendCoverage(ctx context.Context, storeID uint64, groups []*multiraft.Group) (isExtended bool) {
 	for _, group := range groups {
 		known, status := f.covered[group.ID()], group.Status()
 		if known.GetTerm() == status.Term && known.GetConfigurationVersion() == status.Descriptor.GetConfigurationVersion() {
 			continue
 		}
-		if covered := f.checkCoverage(ctx, storeID, group); covered != nil {
-			f.covered[group.ID()] = covered
+		if covered := f.checkCoverage(ctx, storeID, group); covered != nil && group.MayRecordCoverage() {
+			f.covered[group.ID()], isExtended = covered, true
 		}
 	}
+	return isExtended
 }
 
-// voidRecord forces an election in each group that may be recorded, and reports whether all third voters have left their terms.
+// voidRecord forces an election in each group that may be recorded, and reports whether a quorum of each has left its term.
 func (f *peerFence) voidRecord(ctx context.Context, storeID uint64, groups []*multiraft.Group) (isVoid bool) {
 	isVoid = true
 	for _, group := range groups {
 		id := group.ID()
-		if f.covered[id] == nil && !f.hasUnknownRecord || !group.HasThreeVoters(storeID) {
+		if f.covered[id] == nil && !f.hasUnknownRecord || !group.IsCoverable(storeID) {
 			continue
 		}
 		if f.lastTerms[id] == 0 && group.MayBeCovered(storeID) {
@@ -345,6 +384,9 @@ func (k *fenceKeeper) applyResult(update *pb.FenceSet, result *pb.ServerHeartbea
 	if isFirstRead && k.agent.Node.Store.IsMoved() { // Every peer must meet this run, and then refuses a copy on the former machine.
 		host.SetRecordedFences(nil)
 	} else if isFirstRead {
+		if schema.DecodeVersion(result.ClusterVersion) >= schema.Version4 {
+			host.AcceptUnwitnessedAnswers()
+		}
 		host.SetRecordedFences(slices.Concat(recorded.Fences, result.IncomingFences))
 	}
 	if _, isDue := k.buildUpdate(); isDue {
