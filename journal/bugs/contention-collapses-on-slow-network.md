@@ -26,6 +26,16 @@ The timeout covers the longest recent turn, from a queued mutation's first attem
 | Both | 2.2 to 2.4 | 1.9, 90 to 110 s |
 | No waiter ever leaves, which a lost partition forbids | 3.1 | |
 
+The collapse also showed with 16 callers: about one run in 100 was below half the rate, and one in a whole run of the tests starved a call for an hour.
+Learning only from completed turns left that possible, since a coordinator whose waiters overtake each other completes none. So a plan that needs claims also predicts its turn, as three
+times its own duration and the commits.
+
+| 16 callers, calls/s (one caller: 1.5) | Runs | Lowest | Median |
+|---|---|---|---|
+| Before | 109, and then one that did not end | 0.73 | 1.39 |
+| Completed turns | 466 | 0.87 in 150 traced runs, otherwise 0.98 | 1.86 |
+| With the prediction | 317 | 1.22 | 2.03 |
+
 ## Cost
 
 After a long turn, such as one that spans a failover, waiters of contended names wait for up to twice that long behind a blocked mutation. That lasts for eight times the turn,

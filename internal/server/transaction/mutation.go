@@ -175,9 +175,11 @@ func (x *Executor) runAttempts(ctx context.Context, p *plan) (partition.Outcome,
 		if p.ticket.turnTime.IsZero() && p.ticket.keys != nil && !p.isLocal {
 			p.ticket.turnTime = time.Now()
 		}
-		applied := x.replica.GetApplySignal()
+		applied, attemptTime := x.replica.GetApplySignal(), time.Now()
 		outcome, err := x.attempt(ctx, p)
-		if err == nil && !p.ticket.turnTime.IsZero() {
+		if errors.Is(err, errNeedsClaims) { // A claim and a second plan follow. Waiters must not overtake until the first turn has ended.
+			x.turns.observeTurn(3*time.Since(attemptTime) + x.estimateDuration())
+		} else if err == nil && !p.ticket.turnTime.IsZero() {
 			x.turns.observeTurn(time.Since(p.ticket.turnTime))
 		}
 		if x.queues.endAttempt(p.ticket, false); isConflict(err) {
