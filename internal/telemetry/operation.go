@@ -12,7 +12,7 @@ type Operation uint8
 
 const (
 	// kindLimit exceeds every pb.ReadKind and pb.MutationKind.
-	kindLimit = 24
+	kindLimit = 25
 
 	firstRead            Operation = 0
 	firstMutation        Operation = kindLimit
