@@ -148,27 +148,52 @@ func (w *quotaWorkload) changeOnce() {
 	w.walk()
 }
 
-// recountBesideRenames moves all files at once, each for its own duration, while the partitions scan their dentries.
-func (w *quotaWorkload) recountBesideRenames() {
-	var calls errgroup.Group
+// runBesideRenames moves all files at once during action, each a random number of times. None enters or leaves the quota's tree.
+func (w *quotaWorkload) runBesideRenames(action func()) {
+	var movers errgroup.Group
 	for _, name := range slices.Sorted(maps.Keys(w.files)) {
 		names := []string{name}
-		for range w.random.IntN(40) {
-			names = append(names, w.chooseNewName())
+		for count := w.random.IntN(40); len(names) <= count; {
+			if next := w.chooseNewName(); isBelowQuota(next) == isBelowQuota(name) {
+				names = append(names, next)
+			}
 		}
-		calls.Go(func() (err error) {
+		movers.Go(func() (err error) {
 			for index := 1; index < len(names) && err == nil; index++ {
 				err = w.user.Rename(w.ctx, names[index-1], names[index])
 			}
 			return err
 		})
 	}
+	action()
+	require.NoError(w.t, movers.Wait())
+	w.walk()
+}
+
+func (w *quotaWorkload) recountUsage() {
 	for range 3 {
 		require.NoError(w.t, w.user.RecountUsage(w.ctx))
 		time.Sleep(100 * time.Millisecond)
 	}
-	require.NoError(w.t, calls.Wait())
-	w.walk()
+}
+
+// requireSpaceBesideRenames makes room, and then takes exactly that, while the totals count moving files twice.
+func (w *quotaWorkload) requireSpaceBesideRenames() {
+	bytes, inodeCount := w.getMaxUsage()
+	for ; bytes >= randomQuota.MaxBytes || inodeCount >= randomQuota.MaxInodes; bytes, inodeCount = w.getMaxUsage() {
+		if len(w.files) == 0 {
+			return
+		}
+		require.NoError(w.t, w.user.Unlink(w.ctx, chooseKey(w.random, w.files)))
+		w.walk()
+	}
+	w.runBesideRenames(func() {
+		for range 30 {
+			require.NoError(w.t, w.createFile("show/rest", randomQuota.MaxBytes-bytes))
+			require.NoError(w.t, w.user.Unlink(w.ctx, "show/rest"))
+			time.Sleep(20 * time.Millisecond)
+		}
+	})
 }
 
 // requireEnforcement needs settled totals. The quota's directory is exact, and another learns of the limit in 2 s per partition.
@@ -231,7 +256,8 @@ func TestQuotaWithRandomChangesLoadsAndFailovers(t *testing.T) {
 					time.Sleep(usageDelay)
 					f.requireUsageEqualsWalk(w.user)
 					w.requireEnforcement()
-					w.recountBesideRenames()
+					w.requireSpaceBesideRenames()
+					w.runBesideRenames(w.recountUsage)
 					time.Sleep(usageDelay)
 					f.requireUsageEqualsWalk(w.user)
 				}

@@ -100,7 +100,7 @@ func TestUsageEqualsAWalkAfterChangesAndFailovers(t *testing.T) {
 
 // A claim is read in the directory's partition, and applied later in the inode's.
 func TestRecountBesideRenamesChargesNoFormerDirectory(t *testing.T) {
-	const directoryCount, fileCount = 6, 24
+	const directoryCount, fileCount = 6, 40
 	for _, linkCount := range []int{1, 2, 3} {
 		t.Run(fmt.Sprint("linkCount=", linkCount), func(t *testing.T) {
 			runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{OpenPartitions: 4}, func(t *testing.T, f *fixture) {
@@ -115,11 +115,13 @@ func TestRecountBesideRenamesChargesNoFormerDirectory(t *testing.T) {
 						f.check(u.Link(f.ctx, names[index%fileCount], names[index]))
 					}
 				}
+				require.NoError(t, u.SetQuota(f.ctx, "/", client.Quota{MaxInodes: 1000})) // Busy partitions then start their scan within a second.
+				time.Sleep(2 * time.Second)
 				f.Network.SetDelay(time.Millisecond, 10*time.Millisecond)
 				var movers errgroup.Group
 				for index := range names {
 					// The movers end in turn, since a later rename can correct a wrong charge.
-					random, deadline := rand.New(rand.NewPCG(uint64(index), 0)), time.Now().Add(time.Duration(1+index%fileCount)*100*time.Millisecond)
+					random, deadline := rand.New(rand.NewPCG(uint64(index), 0)), time.Now().Add(time.Duration(30+index%fileCount)*40*time.Millisecond)
 					movers.Go(func() (err error) {
 						for ; err == nil && time.Now().Before(deadline); time.Sleep(time.Duration(random.IntN(100)) * time.Millisecond) {
 							former := names[index]
@@ -129,7 +131,7 @@ func TestRecountBesideRenamesChargesNoFormerDirectory(t *testing.T) {
 						return err
 					})
 				}
-				for range 12 {
+				for range 8 {
 					require.NoError(t, u.RecountUsage(f.ctx))
 					time.Sleep(50 * time.Millisecond)
 				}

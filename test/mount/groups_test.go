@@ -29,10 +29,13 @@ func drawGroupACL(random *rand.Rand) client.ACL {
 	drawRights := func() inode.Permission { return inode.Permission(random.IntN(8) | random.IntN(2)<<random.IntN(3)) }
 	acl := client.ACL{{Tag: client.TagOwner, Permissions: 7}, {Tag: client.TagOwningGroup, Permissions: drawRights()}}
 	if random.IntN(4) > 0 {
+		if random.IntN(2) == 0 { // A change of the entries needs two rights, which no single group then has.
+			drawRights = func() inode.Permission { return inode.PermissionRead | 1<<random.IntN(2) }
+		}
 		for group := range uint32(3) {
 			acl = append(acl, client.ACLEntry{Tag: client.TagGroup, ID: 1 + group, Permissions: drawRights()})
 		}
-		acl = append(acl, client.ACLEntry{Tag: client.TagMask, Permissions: 7})
+		acl = append(acl, client.ACLEntry{Tag: client.TagMask, Permissions: 7 &^ (1 << random.IntN(6))})
 	}
 	return append(acl, client.ACLEntry{Tag: client.TagOther, Permissions: drawRights()})
 }
