@@ -10,7 +10,6 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents/object"
-	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 // Every attempt names a state of the file that precedes the departure of its writers, or that restrictAbandonedWrites has
@@ -22,9 +21,6 @@ type departure struct {
 	base *view
 	// handles get the error if writes are dropped.
 	handles []*handle
-	// hasSucceeded is set for write-backs whose writers have all ended with success, so that no retry follows. They lose only the bytes
-	// that another client has written. Others lose the adjacent ones too, since a retry's store of an unchanged value leaves no trace.
-	hasSucceeded bool
 	// hasConflict is set once a write was dropped. Only the committer uses it.
 	hasConflict bool
 }
@@ -35,6 +31,8 @@ type supersededError struct {
 	handles   []*handle
 	// isWriteBack is set if the writer may have ended without an error.
 	isWriteBack bool
+	// isRace is set if a write-back without a stall has omitted only written bytes, as if it had preceded that write.
+	isRace bool
 }
 
 func (e *supersededError) Error() string {
@@ -43,111 +41,95 @@ func (e *supersededError) Error() string {
 
 func (e *supersededError) Unwrap() error { return syscall.EIO }
 
+// newDeparture requires mutex.
+func (s *inodeState) newDeparture(handles ...*handle) *departure {
+	return &departure{base: &view{s.view.info, s.lastKnownExtents}, handles: handles}
+}
+
 // abandonWrites records the departure of writer from its batches, and from the write-backs that includesWriteBack selects. Those
 // belong to no one handle. It requires mutex.
-func (s *inodeState) abandonWrites(writer *handle, hasSucceeded bool, includesWriteBack func(*batch) bool) {
+func (s *inodeState) abandonWrites(writer *handle, hasFailed bool, includesWriteBack func(*batch) bool) {
 	s.sealQueue()
-	base := &view{s.view.info, s.lastKnownExtents}
-	own := &departure{base: base, handles: []*handle{writer}}
-	shared := &departure{base: base, handles: slices.Collect(maps.Keys(s.handles)), hasSucceeded: hasSucceeded}
+	own, shared := s.newDeparture(writer), s.newDeparture(slices.Collect(maps.Keys(s.handles))...)
 	for _, b := range s.queue {
-		owner, added := writer, own
-		if b.kind == kindMerge {
-			owner, added = nil, shared
+		if b.kind == kindMerge && includesWriteBack(b) {
+			b.addDeparture(nil, shared)
+			b.hasFailedWriter = b.hasFailedWriter || hasFailed
+		} else if b.kind != kindMerge && slices.Contains(b.writers, writer) {
+			b.addDeparture(writer, own)
 		}
-		if d := b.departures[owner]; d != nil && d.hasSucceeded && !hasSucceeded { // The committer reads hasSucceeded without mutex.
-			b.departures[owner] = &departure{base: d.base, handles: slices.Concat(d.handles, shared.handles)}
-		}
-		if b.departures[owner] != nil || owner == nil && !includesWriteBack(b) || owner != nil && !slices.Contains(b.writers, writer) {
-			continue
-		}
-		if b.departures == nil {
-			b.departures = map[*handle]*departure{}
-		}
-		b.departures[owner] = added
 	}
+}
+
+// addDeparture keeps an earlier departure of writer.
+func (b *batch) addDeparture(writer *handle, added *departure) {
+	if b.departures == nil {
+		b.departures = map[*handle]*departure{}
+	}
+	b.departures[writer] = cmp.Or(b.departures[writer], added)
 }
 
 // advanceDepartures adds a change of this FileSystem to the bases, and returns their count. source is nil unless the change has copied
 // bytes from that view, as a merge does. It requires mutex.
-func (s *inodeState) advanceDepartures(change *client.ExtentChange, result client.FileInfo, source *view) int {
-	var advanced []*departure
-	for _, b := range s.queue {
+func (c *commit) advanceDepartures(change *client.ExtentChange, result client.FileInfo, source *view) int {
+	c.detectEndedJobs(result.Contents.PreviousVersion)
+	departures := map[*departure]struct{}{}
+	for _, b := range c.queue {
 		for _, d := range b.departures {
-			if slices.Contains(advanced, d) {
-				continue
-			}
-			if advanced = append(advanced, d); d.base.getVersion() == result.Contents.PreviousVersion {
-				d.base = d.base.withChange(change, result)
-				continue
-			}
-			// A copy of another client's write must remain a conflict.
-			var conflicts []client.Extent
-			for index := 0; source != nil && index < len(change.Extents); index++ {
-				if copied := change.Extents[index]; !hasSameExtents(d.base.extents, source.extents, copied.Offset, copied.End()) {
-					conflicts = append(conflicts, client.Extent{Offset: copied.Offset, Length: copied.Length, ObjectLength: unknownObjectLength})
-				}
-			}
-			d.base = &view{d.base.info, d.base.extents.applyChange(change, result.Attributes.Size).overlay(conflicts)}
+			departures[d] = struct{}{}
 		}
 	}
-	return len(advanced)
+	for h := range c.handles {
+		if h.jobEnd != nil {
+			departures[h.jobEnd] = struct{}{}
+		}
+	}
+	for d := range departures {
+		if d.base.getVersion() == result.Contents.PreviousVersion {
+			d.base = d.base.withChange(change, result)
+			continue
+		}
+		// A copy of another client's write must remain a conflict. In a copy of its merge, the values show the changed bytes.
+		var conflicts []client.Extent
+		for index := 0; source != nil && index < len(change.Extents); index++ {
+			for _, origin := range c.origins.intersect(change.Extents[index].Offset, change.Extents[index].End()) {
+				start, end := origin.Offset, origin.End()
+				if hasSameExtents(d.base.extents, source.extents, start, end) || hasSameExtents(d.base.extents, c.origins, start, end) {
+					continue
+				}
+				if _, isUnknown := d.base.extents.findUnknown(start, end); isUnknown || !object.IsMerged(origin.ObjectID) {
+					origin = client.Extent{Offset: start, Length: origin.Length, ObjectLength: unknownObjectLength}
+				}
+				conflicts = append(conflicts, origin)
+			}
+		}
+		d.base = &view{d.base.info, d.base.extents.applyChange(change, result.Attributes.Size).overlay(conflicts)}
+	}
+	return len(departures)
 }
 
-// writtenRange is a part of a change with one writer, which is nil for a write-back.
+// writtenRange is a part of a change with one writer.
 type writtenRange struct {
 	client.ByteRange
 	writer *handle
 }
 
-// listWrittenRanges divides extents, which are those of the batch, into the units that are kept or dropped.
-func (b *batch) listWrittenRanges(extents []client.Extent) (ranges []writtenRange) {
-	switch {
-	case b.kind == kindMerge:
-		for _, extent := range extents {
-			ranges = append(ranges, writtenRange{client.ByteRange{Start: extent.Offset, End: extent.End()}, nil})
-		}
-	case len(b.segments) == 0 || b.kind == kindAppend && b.segments[0].offset > 0: // One append has spilled to objects.
-		ranges = []writtenRange{{client.ByteRange{End: b.end}, b.writers[0]}}
-	default:
-		for _, written := range b.segments {
-			ranges = append(ranges, writtenRange{client.ByteRange{Start: written.offset, End: written.getEnd()}, written.writer})
-		}
+// listWrittenRanges divides the batch into the units that are kept or dropped.
+func (b *batch) listWrittenRanges() (ranges []writtenRange) {
+	if len(b.segments) == 0 || b.kind == kindAppend && b.segments[0].offset > 0 { // One append has spilled to objects.
+		return []writtenRange{{client.ByteRange{End: b.end}, b.writers[0]}}
+	}
+	for _, written := range b.segments {
+		ranges = append(ranges, writtenRange{client.ByteRange{Start: written.offset, End: written.getEnd()}, written.writer})
 	}
 	return ranges
-}
-
-// countChangedBytes counts the bytes of each segment that differ from its base.
-func (b *batch) countChangedBytes() (count uint64) {
-	for _, changed := range b.segments {
-		for index, value := range changed.data {
-			if changed.base == nil || value != changed.base[index] {
-				count++
-			}
-		}
-	}
-	return count
 }
 
 // restrictAbandonedWrites removes from p each abandoned write that conflicts with a change after its writer's departure. After one
 // conflict it also removes those of that writer which would extend the file, since they would follow the output of the retry.
 func (c *commit) restrictAbandonedWrites(p *plan, current conditions) error {
 	departures := current.departures
-	ranges, isAppend := c.batch.listWrittenRanges(p.change.Extents), p.change.Kind == client.ExtentAppend
-	// A merge omits what a truncation has removed, so its ranges do not show that.
-	if d := departures[nil]; d != nil && inode.MayHaveRemovedBytes(current.bases[d].info.Contents.TruncationID, p.view.info.Contents.TruncationID) {
-		dropped := &supersededError{handles: d.handles, isWriteBack: true}
-		for _, written := range c.batch.segments {
-			dropped.byteCount += uint64(len(written.data))
-		}
-		return dropped
-	} else if d != nil && d.hasSucceeded && 2*c.supersededCount <= c.batch.countChangedBytes() {
-		// applyMerge has omitted the superseded bytes. If they are the majority, the job was probably run again after all.
-		if c.supersededCount > 0 {
-			p.partialError = &supersededError{byteCount: c.supersededCount, handles: d.handles, isWriteBack: true}
-		}
-		return nil
-	}
+	ranges, isAppend := c.batch.listWrittenRanges(), p.change.Kind == client.ExtentAppend
 	hasConflict := make([]bool, len(ranges))
 	for index, written := range ranges {
 		if d := departures[written.writer]; d != nil {
@@ -159,7 +141,7 @@ func (c *commit) restrictAbandonedWrites(p *plan, current conditions) error {
 		}
 	}
 	var kept []client.Extent
-	dropped := supersededError{isWriteBack: c.batch.kind == kindMerge}
+	var dropped supersededError
 	for index, written := range ranges {
 		if d := departures[written.writer]; d != nil && (hasConflict[index] || d.hasConflict && (isAppend || written.End > p.view.getSize())) {
 			dropped.byteCount, dropped.handles = dropped.byteCount+written.End-written.Start, append(dropped.handles, d.handles...)
@@ -197,7 +179,7 @@ func (c *commit) findConflict(base, v *view, written client.ByteRange) (bool, er
 	if v.getVersion() == base.getVersion() {
 		return false, nil
 	}
-	isTruncated := c.batch.kind != kindMerge && v.info.Contents.TruncationID != base.info.Contents.TruncationID
+	isTruncated := v.info.Contents.TruncationID != base.info.Contents.TruncationID
 	if isTruncated || c.batch.kind == kindAppend {
 		return isTruncated, nil
 	}
@@ -208,14 +190,7 @@ func (c *commit) findConflict(base, v *view, written client.ByteRange) (bool, er
 		return false, err
 	}
 	origins, err := c.traceCompactions(base.extents, v.extents.intersect(written.Start, written.End), math.MaxInt)
-	if isSame := hasSameExtents(base.extents, origins, written.Start, written.End); err != nil || isSame || c.batch.kind != kindMerge {
-		return !isSame, err
-	}
-	stored := make([]byte, written.End-written.Start) // The merged range has the other client's bytes too.
-	if isRead, err := c.readView(c.fileSystem.lifetime, v, stored, written.Start); !isRead {
-		return false, cmp.Or(err, errRepeat)
-	}
-	return c.applyUnsupersededBytes(base.extents, origins, stored, written.Start) > 0, nil
+	return !hasSameExtents(base.extents, origins, written.Start, written.End), err
 }
 
 // traceCompactions replaces each of extents that a compaction has written by its sources, until it is part of base or comes from a write.
@@ -245,49 +220,4 @@ func (c *commit) traceCompactions(base, extents extentList, maxCount int) (origi
 		}
 	}
 	return origins, nil
-}
-
-// applyMerge writes the changed bytes of a kindMerge into stored, which has the bytes of v from offset on. After the success of all
-// its writers it omits the superseded bytes, and returns their count.
-func (c *commit) applyMerge(current conditions, stored []byte, offset uint64) (supersededCount uint64, err error) {
-	var base, origins extentList
-	if d, v := current.departures[nil], current.view; d != nil && d.hasSucceeded && current.bases[d].getVersion() != v.getVersion() {
-		base = current.bases[d].extents
-		if origins, err = c.traceCompactions(base, v.extents.intersect(offset, offset+uint64(len(stored))), math.MaxInt); err != nil {
-			return 0, err
-		}
-	}
-	return c.applyUnsupersededBytes(base, origins, stored, offset), nil
-}
-
-// applyUnsupersededBytes writes the changed bytes of a kindMerge into stored, which has the bytes of origins from offset on. It omits
-// and counts those that another client has written between base and origins. Another merge has written only the bytes that it has changed.
-func (c *commit) applyUnsupersededBytes(base, origins extentList, stored []byte, offset uint64) (supersededCount uint64) {
-	end := offset + uint64(len(stored))
-	var isSuperseded []bool
-	for _, changed := range c.batch.segments {
-		if changed = changed.intersect(offset, end); isSuperseded == nil {
-			if hasSameExtents(base, origins, changed.offset, changed.getEnd()) {
-				changed.applyTo(stored, offset)
-				continue
-			}
-			isSuperseded = make([]bool, len(stored))
-		}
-		for index, value := range changed.data {
-			position := changed.offset + uint64(index)
-			if changed.base != nil && value == changed.base[index] || isSuperseded[position-offset] {
-				continue
-			}
-			if !hasSameExtents(base, origins, position, position+1) {
-				current := origins.intersect(position, position+1)
-				_, isUnknown := base.findUnknown(position, position+1)
-				if isUnknown || changed.base == nil || len(current) == 0 || !object.IsMerged(current[0].ObjectID) || stored[position-offset] != changed.base[index] {
-					isSuperseded[position-offset], supersededCount = true, supersededCount+1
-					continue
-				}
-			}
-			stored[position-offset] = value
-		}
-	}
-	return supersededCount
 }

@@ -460,6 +460,9 @@ func TestAbandonedWriteIsDroppedAfterCompactionsOnlyIfItsRangeWasWritten(t *test
 						}
 					}
 					expected := f.readCommitted()
+					if kind == "write-back" && strings.HasPrefix(event, "write") {
+						expected = "kille" + expected[5:] // It loses only the written byte.
+					}
 					switch event {
 					case "collection": // It deletes the object of the first compaction, and so the only evidence.
 						require.NoError(t, f.sweep())
@@ -473,7 +476,7 @@ func TestAbandonedWriteIsDroppedAfterCompactionsOnlyIfItsRangeWasWritten(t *test
 					f.reconnect(m)
 					require.NoError(t, m.CommitAll(f.ctx))
 					require.Equal(t, expected, f.readCommitted())
-					require.Equal(t, expected[0] == '.', m.Statistics().FailedCommitCount == 1)
+					require.Equal(t, expected[5] == '.', m.Statistics().FailedCommitCount == 1)
 				})
 			})
 		}

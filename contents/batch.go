@@ -103,6 +103,9 @@ type batch struct {
 	requiresHole bool
 	// departures has the writers that no longer wait for the commit. The key of a kindMerge is nil.
 	departures map[*handle]*departure
+	// jobs has those whose stores a kindMerge may contain. hasFailedWriter is set once a Flush or a File without a Job has abandoned it.
+	jobs            []Job
+	hasFailedWriter bool
 	// isOverdue is set once CommitChanges has returned before the commit of this kindMerge.
 	isOverdue bool
 

@@ -14,6 +14,8 @@ type Checkpoint struct {
 	view *view
 	// ExternalChangeCount is the result of [File.GetExternalChangeCount]. lossCount is its part that no new version explains.
 	ExternalChangeCount, lossCount uint64
+	// HasEndedJob is set if a change has followed the end of a [Job], whose stores the cache may still have.
+	HasEndedJob bool
 }
 
 // ByteRange is the bytes from Start up to End.
@@ -24,7 +26,11 @@ func (f *File) GetCheckpoint() Checkpoint {
 	s := f.state
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return Checkpoint{s.view, s.externalChangeCount, s.externalChangeCount - s.foundVersionCount}
+	checkpoint := Checkpoint{view: s.view, ExternalChangeCount: s.externalChangeCount, lossCount: s.externalChangeCount - s.foundVersionCount}
+	for h := range s.handles {
+		checkpoint.HasEndedJob = checkpoint.HasEndedJob || h.jobEnd != nil
+	}
+	return checkpoint
 }
 
 // Refine returns later if that has the same bytes as c. It then knows the extents that reads have fetched since.

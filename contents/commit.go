@@ -35,8 +35,9 @@ type commit struct {
 	uploads []*upload
 	// mergeBase is the view into which the segments of a kindMerge were merged.
 	mergeBase *view
-	// supersededCount is the count of bytes that applyMerge has omitted from that merge.
-	supersededCount uint64
+	// origins has those of its ranges, and dropped is nil unless it omits bytes.
+	origins extentList
+	dropped *supersededError
 	// unresolvedVersion is set once the result of an attempt has expired. It is the version before that attempt.
 	unresolvedVersion *uint64
 	// sources has the results of object.ReadSources, by object id.

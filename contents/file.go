@@ -8,9 +8,13 @@ import (
 	"math"
 	"os"
 	"syscall"
+	"time"
 
 	"github.com/mulberry-render-works/rangefs/client"
 )
+
+// flushRefreshDelay is the wait after which a Flush refreshes the view. Most end earlier, and so save that request.
+const flushRefreshDelay = 500 * time.Millisecond
 
 // File is an open regular file. It has no position; the caller must call Close or Release.
 type File struct {
@@ -27,12 +31,16 @@ type handle struct {
 	isReleased, isLocked bool
 	// A failed commit sets both errors. The next write reports writeError, and the next Sync or Flush reports syncError.
 	writeError, syncError error
+	job                   Job
+	// jobEnd is set once another client's change has followed the end of job. jobEndChangeCount is the externalChangeCount of its base.
+	jobEnd            *departure
+	jobEndChangeCount uint64
 }
 
 func (h *handle) isWritable() bool { return h.flag&syscall.O_ACCMODE != os.O_RDONLY }
 
 func (s *inodeState) addHandle(name string, options OpenOptions) *File {
-	file := &File{&handle{state: s, name: name, flag: options.Flag}, s.metadata}
+	file := &File{&handle{state: s, name: name, flag: options.Flag, job: options.Job}, s.metadata}
 	if options.Credentials != nil {
 		file.metadata = s.metadata.WithCredentials(*options.Credentials)
 	}
@@ -112,10 +120,17 @@ func (f *File) Flush(ctx context.Context) error {
 	if !f.isWritable() {
 		return nil
 	}
+	// An earlier write of another client must not be taken for that of a retry, and a stalled upload would never find it.
+	s, ticket := f.state, f.state.getNextTicket()
+	defer time.AfterFunc(flushRefreshDelay, func() {
+		if s.refresh(ctx, ticket) == nil {
+			_ = s.fetchUnknownExtents(ctx)
+		}
+	}).Stop()
 	err := f.waitForWrites(ctx)
-	if s := f.state; err != nil && ctx.Err() != nil {
+	if err != nil && ctx.Err() != nil {
 		s.mutex.Lock()
-		s.abandonWrites(f.handle, false, func(*batch) bool { return true })
+		s.abandonWrites(f.handle, true, func(*batch) bool { return true })
 		s.mutex.Unlock()
 	}
 	return wrapError("close", f.name, err)
@@ -129,13 +144,7 @@ func (f *File) Close(ctx context.Context) error {
 }
 
 // Release closes the file without waiting. It abandons its buffered writes, as a Flush that gives up does. It may be called again.
-func (f *File) Release() { f.release(false) }
-
-// ReleaseAfterSuccess is Release for a caller whose job is not run again. The changes that [File.CommitChanges] has left then lose only
-// the bytes that another client writes, and not the adjacent ones, unless another File abandons them too.
-func (f *File) ReleaseAfterSuccess() { f.release(true) }
-
-func (f *File) release(hasSucceeded bool) {
+func (f *File) Release() {
 	f.EndAppend()
 	s := f.state
 	s.mutex.Lock()
@@ -144,7 +153,7 @@ func (f *File) release(hasSucceeded bool) {
 		return
 	}
 	if f.isReleased = true; f.isWritable() {
-		s.abandonWrites(f.handle, hasSucceeded, func(b *batch) bool { return b.isOverdue })
+		s.abandonWrites(f.handle, f.job == nil, func(b *batch) bool { return b.isOverdue })
 	}
 	f.setLocked(false)
 	delete(s.handles, f.handle)

@@ -115,7 +115,7 @@ func (s *inodeState) beginRequest() request {
 
 // setView requires mutex and requestLock. previousVersion is that of next without the change of r, if any.
 func (s *inodeState) setView(r request, next *view, previousVersion uint64) {
-	if s.view != nil && s.view.getVersion() != previousVersion {
+	if s.detectEndedJobs(previousVersion); s.view != nil && s.view.getVersion() != previousVersion {
 		s.externalChangeCount++
 		s.foundVersionCount++
 	}

@@ -81,13 +81,18 @@ func (f *File) GetLoss() error {
 
 // reportLoss logs and counts a commit that has lost writes, and gives their Files the error. It requires mutex.
 func (s *inodeState) reportLoss(cause error) {
-	err := fmt.Errorf("buffered writes were lost: %w", cause)
 	s.externalChangeCount++
+	superseded, isSuperseded := errors.AsType[*supersededError](cause)
+	if isSuperseded && superseded.isRace {
+		s.fileSystem.config.Logger.Warn("another client has replaced the stores of a job that has ended", "inode", s.number, "bytes", superseded.byteCount)
+		return
+	}
+	err := fmt.Errorf("buffered writes were lost: %w", cause)
 	s.fileSystem.counters.lastCommitError.Store(&err)
 	s.fileSystem.counters.failedCommits.Add(1)
 	s.fileSystem.config.Logger.Error("a commit has failed", "inode", s.number, "error", err)
 	handles := slices.Collect(maps.Keys(s.handles))
-	if superseded, isSuperseded := errors.AsType[*supersededError](cause); isSuperseded {
+	if isSuperseded {
 		handles = superseded.handles // The file is complete for everyone else, such as the retry.
 		if t := &s.fileSystem.losses; superseded.isWriteBack {
 			t.mutex.Lock()

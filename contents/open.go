@@ -33,6 +33,8 @@ type OpenOptions struct {
 	IsAuthorized bool
 	// AllowsDeleted makes the open succeed if the inode was deleted after Info was read, as if the deletion had followed it.
 	AllowsDeleted bool
+	// Job makes its end abandon the calls of [File.WriteChanges] on the inode, earlier and later ones, until the File is released.
+	Job Job
 }
 
 // OpenInode opens the regular file with the inode number. The File sees every commit that has ended before the call.

@@ -22,6 +22,9 @@ type conditions struct {
 	isLocked    bool
 	verifyLocks func(context.Context) error
 	isContended bool
+	// The remaining fields are those of the batch.
+	jobs                       []Job
+	isOverdue, hasFailedWriter bool
 }
 
 // getConditions requires mutex.
@@ -29,6 +32,7 @@ func (c *commit) getConditions() conditions {
 	current := conditions{
 		view: c.view, departures: maps.Clone(c.batch.departures), isLocked: c.batch.isLocked || c.lockCount > 0, verifyLocks: c.verifyLocks,
 		isContended: c.isContended || c.conflictCount > 0,
+		jobs:        c.batch.jobs, isOverdue: c.batch.isOverdue, hasFailedWriter: c.batch.hasFailedWriter,
 	}
 	for _, d := range current.departures {
 		if current.bases == nil {
@@ -75,7 +79,7 @@ func (c *commit) planChange(ctx context.Context, current conditions) (*plan, err
 		}
 	}
 	err := c.planWrites(ctx, p, current)
-	if err == nil && len(current.departures) > 0 {
+	if err == nil && b.kind != kindMerge && len(current.departures) > 0 {
 		err = c.restrictAbandonedWrites(p, current)
 	}
 	// The other plans depend on the whole version.
@@ -111,10 +115,18 @@ func (c *commit) planWrites(ctx context.Context, p *plan, current conditions) (e
 	if p.change.Kind = client.ExtentWrite; c.batch.kind == kindAppend {
 		p.change.Kind = client.ExtentAppend
 	}
-	// While an attempt is unresolved, the change applies only to the version of the earlier merge.
-	if c.batch.kind == kindMerge && c.unresolvedVersion == nil {
-		if err := c.mergeSegments(current); err != nil {
+	if c.batch.kind == kindMerge {
+		// While an attempt is unresolved, the change applies only to the version of the earlier merge.
+		if err = c.checkTruncation(current); err == nil && c.unresolvedVersion == nil {
+			err = c.mergeSegments(current)
+		}
+		if err != nil {
 			return err
+		}
+		if c.dropped != nil {
+			if p.partialError = c.dropped; len(c.uploads) == 0 {
+				return c.dropped
+			}
 		}
 	}
 	p.change.UploadEpoch = p.view.info.Contents.UploadEpoch
@@ -155,22 +167,18 @@ func (c *commit) mergeSegments(current conditions) error {
 		!slices.ContainsFunc(ranges, func(r client.ByteRange) bool { return !hasSameExtents(base.extents, v.extents, r.Start, r.End) }) {
 		return nil
 	}
-	var segments []segment
-	var supersededCount uint64
-	for _, merged := range ranges {
-		data := make([]byte, merged.End-merged.Start)
-		if isRead, err := c.readView(c.fileSystem.lifetime, v, data, merged.Start); !isRead {
+	merged := make([]*mergedRange, len(ranges))
+	var origins extentList
+	for index, r := range ranges {
+		var err error
+		if merged[index], err = c.mergeRange(current, r); merged[index] == nil {
 			return cmp.Or(err, errRepeat)
 		}
-		count, err := c.applyMerge(current, data, merged.Start)
-		if err != nil {
-			return err
-		}
-		supersededCount += count
-		segments = append(segments, segment{offset: merged.Start, data: data, isMerged: true})
+		origins = append(origins, merged[index].origins...)
 	}
+	segments, dropped := selectMergedRanges(merged, current)
 	c.discardUploads(c.uploads)
-	if c.uploads, c.mergeBase, c.supersededCount = nil, v, supersededCount; len(segments) > 0 {
+	if c.uploads, c.mergeBase, c.origins, c.dropped = nil, v, origins, dropped; len(segments) > 0 {
 		c.uploads = []*upload{c.startUpload(segments, v.info.Contents.UploadEpoch, 0)}
 	}
 	return nil

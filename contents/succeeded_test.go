@@ -1,58 +1,199 @@
 package contents_test
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/contents"
+	"github.com/mulberry-render-works/rangefs/contents/object"
 	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
+// fakeJob implements contents.Job.
+type fakeJob struct {
+	hasEnded atomic.Bool
+	outcome  contents.JobOutcome
+}
+
+func (j *fakeJob) HasEnded() bool { return j.hasEnded.Load() }
+
+func (j *fakeJob) GetOutcome() contents.JobOutcome { return j.outcome }
+
+func (f *fixture) openForJob(m *machine, number uint64, job contents.Job) *contents.File {
+	file, err := m.OpenInode(f.ctx, number, contents.OpenOptions{Flag: os.O_RDWR, Job: job})
+	require.NoError(f.t, err)
+	f.t.Cleanup(file.Release)
+	return file
+}
+
+// replaceBytes commits each byte of text other than a space to a file of dots.
+func (f *fixture) replaceBytes(file *contents.File, text string, isWriteBack bool) {
+	if isWriteBack {
+		require.NoError(f.t, file.WriteChanges(f.ctx, []byte(strings.ReplaceAll(text, " ", ".")), bytes.Repeat([]byte("."), len(text)), 0))
+	}
+	for offset, value := range text {
+		if !isWriteBack && value != ' ' {
+			f.write(file, string(value), int64(offset))
+		}
+	}
+	require.NoError(f.t, file.Sync(f.ctx))
+}
+
 // Both write-backs change the third byte, and the other client gives it the value of the first.
-func TestWriteBackOfASuccessfulJobLosesOnlySupersededBytes(t *testing.T) {
-	succeed, fail := (*contents.File).ReleaseAfterSuccess, (*contents.File).Release
+func TestStalledWriteBackLosesAdjacentBytesOnlyToAPossibleRetry(t *testing.T) {
+	const success, unknown, failure = contents.JobNotFailed, contents.JobOutcomeUnknown, contents.JobFailed
 	for name, test := range map[string]struct {
-		releases      []func(*contents.File)
-		isWriteBack   bool
-		expected      string
-		expectedCount int
+		outcomes       [2]contents.JobOutcome
+		isWriteBack    bool
+		text, expected string
+		expectedCount  int
 	}{
-		"write-back":       {[]func(*contents.File){succeed, succeed}, true, "Ra1a.R", 2},
-		"write":            {[]func(*contents.File){succeed, succeed}, false, "Ra1a.R", 2},
-		"second run":       {[]func(*contents.File){succeed, succeed}, false, "RRR..R", 4},
-		"success, failure": {[]func(*contents.File){succeed, fail}, true, "R.1..R", 4},
-		"failure, success": {[]func(*contents.File){fail, succeed}, true, "R.1..R", 4},
+		"write-back":          {[2]contents.JobOutcome{success, success}, true, "R 1  R", "Ra1a.R", 2},
+		"second run":          {[2]contents.JobOutcome{success, success}, true, "RRR  R", "RRR..R", 4},
+		"success, failure":    {[2]contents.JobOutcome{success, failure}, true, "R 1  R", "R.1..R", 4},
+		"failure, success":    {[2]contents.JobOutcome{failure, success}, true, "R 1  R", "R.1..R", 4},
+		"unknown":             {[2]contents.JobOutcome{unknown, success}, true, "R 1  R", "R.1..R", 4},
+		"write":               {[2]contents.JobOutcome{success, success}, false, "R 1  R", "Ra1a.R", 2},
+		"write of most bytes": {[2]contents.JobOutcome{success, success}, false, "RRR  R", "RRRa.R", 3},
+		"write of former":     {[2]contents.JobOutcome{unknown, failure}, false, "R. . R", "R.2..R", 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, f *fixture) {
 				m, other := f.addMachine(contents.Config{}), f.open(f.observer)
 				f.commit(other, "......", 0)
-				files := []*contents.File{f.open(m), f.open(m)}
+				first := f.openForJob(m, other.Info().Inode, &fakeJob{outcome: test.outcomes[0]})
+				second := f.openForJob(m, other.Info().Inode, &fakeJob{outcome: test.outcomes[1]})
 				f.dropRequests(m)
-				require.NoError(t, files[0].WriteChanges(f.ctx, []byte("aa1a"), []byte("...."), 0))
-				require.NoError(t, files[1].WriteChanges(f.ctx, []byte("aa2a"), []byte("aa1a"), 0))
-				files[0].CommitChanges(f.ctx, time.Second)
-				for index, release := range test.releases {
-					release(files[index])
-				}
-				if test.isWriteBack {
-					require.NoError(t, other.WriteChanges(f.ctx, []byte("R.1..R"), []byte("......"), 0))
-				} else {
-					for offset, value := range test.expected {
-						if value == 'R' || value == '1' {
-							f.write(other, string(value), int64(offset))
-						}
-					}
-				}
-				require.NoError(t, other.Sync(f.ctx))
+				require.NoError(t, first.WriteChanges(f.ctx, []byte("aa1a"), []byte("...."), 0))
+				require.NoError(t, second.WriteChanges(f.ctx, []byte("aa2a"), []byte("aa1a"), 0))
+				first.CommitChanges(f.ctx, time.Second)
+				first.Release()
+				second.Release()
+				f.replaceBytes(other, test.text, test.isWriteBack)
 				f.reconnect(m)
 				require.NoError(t, m.CommitAll(f.ctx))
 				require.Equal(t, test.expected, f.readCommitted())
 				require.ErrorContains(t, m.TakeAllLosses(), fmt.Sprint(test.expectedCount, " bytes were dropped"))
+			})
+		})
+	}
+}
+
+// The steps are the end of the job, the other client's change, a refresh, a commit of this client, the write-back, and the drop of stale pages.
+func TestWriteBackReplacesOnlyChangesThatPrecedeTheEndOfItsJob(t *testing.T) {
+	for _, test := range []struct {
+		steps       string
+		isWriteBack bool
+		outcome     contents.JobOutcome
+		expected    string
+	}{
+		{"change store", false, contents.JobNotFailed, "aaaa"},
+		{"change refresh end store", false, contents.JobFailed, "aaaa"},
+		{"store end change", false, contents.JobFailed, "RR.a"},
+		{"end store change", false, contents.JobFailed, "RR.a"},
+		{"end change store", false, contents.JobFailed, "RR.a"},
+		{"end change refresh store", false, contents.JobFailed, "RR.a"},
+		{"end change commit store", false, contents.JobFailed, "RR.a"},
+		{"end change refresh commit store", false, contents.JobFailed, "RR.a"},
+		{"end change refresh drop store", false, contents.JobFailed, "aaaa"},
+		{"end change refresh restart store", false, contents.JobFailed, "aaaa"},
+		{"end truncate refresh store", false, contents.JobNotFailed, "\x00\x00\x00\x00"},
+		{"end change store", true, contents.JobFailed, "RR.."},
+		{"end change store", true, contents.JobOutcomeUnknown, "RRaa"},
+		{"end change store", true, contents.JobNotFailed, "RRaa"},
+	} {
+		t.Run(fmt.Sprint(test.steps, test.isWriteBack, test.outcome), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				m, other, job := f.addMachine(contents.Config{}), f.open(f.observer), &fakeJob{outcome: test.outcome}
+				f.commit(other, "....", 0)
+				file := f.openForJob(m, other.Info().Inode, job)
+				for step := range strings.FieldsSeq(test.steps) {
+					switch step {
+					case "end", "restart":
+						job.hasEnded.Store(step == "end")
+					case "change":
+						f.replaceBytes(other, "RR. ", test.isWriteBack)
+					case "truncate":
+						f.truncate(other, 0)
+						f.truncate(other, 4)
+					case "refresh":
+						require.NoError(t, file.Refresh(f.ctx))
+					case "commit":
+						f.commit(file, ".", 3)
+					case "drop":
+						file.ConfirmCheckpoint(file.GetCheckpoint())
+					case "store":
+						require.NoError(t, file.WriteChanges(f.ctx, []byte("aaaa"), []byte("...."), 0))
+					}
+				}
+				require.NoError(t, m.CommitAll(f.ctx))
+				require.Equal(t, test.expected, f.readCommitted())
+				require.Equal(t, strings.HasSuffix(test.expected, "a"), m.TakeAllLosses() == nil, "only a byte that nobody has replaced is a loss")
+			})
+		})
+	}
+}
+
+// The write-back may have the stores of both jobs.
+func TestEndOfAJobWithoutAStallDoesNotAffectItsNeighbour(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m, other, job := f.addMachine(contents.Config{}), f.open(f.observer), &fakeJob{outcome: contents.JobFailed}
+		f.commit(other, "....", 0)
+		file, neighbour := f.openForJob(m, other.Info().Inode, job), f.openForJob(m, other.Info().Inode, &fakeJob{})
+		job.hasEnded.Store(true)
+		f.replaceBytes(other, "R", true)
+		require.NoError(t, file.WriteChanges(f.ctx, []byte("aabb"), []byte("...."), 0))
+		require.NoError(t, neighbour.Sync(f.ctx))
+		require.Equal(t, "Rabb", f.readCommitted())
+	})
+}
+
+// The first commit copies the other client's bytes, in the range of the second.
+func TestOwnMergeAddsNoConflictToALaterWriteBack(t *testing.T) {
+	for _, isWriteBack := range []bool{false, true} {
+		t.Run(fmt.Sprint("write-back ", isWriteBack), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				m, other, job := f.addMachine(contents.Config{}), f.open(f.observer), &fakeJob{}
+				f.commit(other, ".......", 0)
+				file, expected := f.openForJob(m, other.Info().Inode, job), "aRb.bRa"
+				job.hasEnded.Store(true)
+				if f.replaceBytes(other, " R . R ", isWriteBack); isWriteBack {
+					expected = "aRbbbRa"
+				}
+				require.NoError(t, errors.Join(file.WriteChanges(f.ctx, []byte("a.....a"), []byte("......."), 0), m.CommitAll(f.ctx)))
+				require.NoError(t, errors.Join(file.WriteChanges(f.ctx, []byte("abbbbba"), []byte("a.....a"), 0), m.CommitAll(f.ctx)))
+				require.Equal(t, expected, f.readCommitted())
+			})
+		})
+	}
+}
+
+func TestWriteThatIsAbandonedInAStorageOutageFollowsAnEarlierWrite(t *testing.T) {
+	for _, hasRetry := range []bool{false, true} {
+		t.Run(fmt.Sprint("retry ", hasRetry), func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				file, other := f.open(f.addMachine(contents.Config{})), f.open(f.observer)
+				f.commit(file, "first", 0)
+				f.commit(other, "other", 0)
+				resume, expected := f.blockStep(object.StepCreate), "later"
+				f.write(file, expected, 0)
+				require.ErrorIs(t, file.Flush(f.withTimeout(time.Second)), context.DeadlineExceeded)
+				if hasRetry {
+					expected = "retry"
+					f.commit(other, expected, 0)
+				}
+				resume()
+				require.Equal(t, hasRetry, file.Sync(f.ctx) != nil)
+				require.Equal(t, expected, f.readCommitted())
 			})
 		})
 	}

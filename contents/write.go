@@ -81,16 +81,16 @@ func (f *File) WriteChanges(ctx context.Context, data, base []byte, offset int64
 }
 
 // CommitChanges waits for the commit of earlier calls of WriteChanges, for a caller that may end without a Flush. Concurrent calls
-// share commits. It returns true if ctx ends or the commits make no progress for stallTimeout, and at once while the changes of
+// share commits. It also returns if ctx ends or the commits make no progress for stallTimeout, and at once while the changes of
 // such a call are buffered. The next Release of a writable File then abandons them, as a Flush that gives up does.
 //
 // A wait for other clients' commits is progress, since a turn ends it.
-func (f *File) CommitChanges(ctx context.Context, stallTimeout time.Duration) (isOverdue bool) {
+func (f *File) CommitChanges(ctx context.Context, stallTimeout time.Duration) {
 	s, startedAt := f.state, time.Now()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if len(s.queue) == 0 {
-		return false
+		return
 	}
 	if last := s.queue[len(s.queue)-1]; !slices.ContainsFunc(s.queue, func(b *batch) bool { return b.isOverdue }) {
 		s.awaitBatch(last)
@@ -100,14 +100,13 @@ func (f *File) CommitChanges(ctx context.Context, stallTimeout time.Duration) (i
 			err := waitForSignal(bounded, last.done)
 			cancel()
 			if s.mutex.Lock(); err == nil {
-				return false
+				return
 			}
 		}
 	}
 	for _, b := range s.queue {
 		b.isOverdue = b.kind == kindMerge
 	}
-	return true
 }
 
 // TryWriteAt commits up to 8 MiB after the buffered writes, if their range is a hole or past the end. Otherwise it fails with
@@ -212,6 +211,9 @@ func (f *File) bufferWrite(ctx context.Context, w write) error {
 	b := s.record
 	if !isRecord {
 		b = s.getOpenBatch(w.kind)
+	}
+	if w.kind == kindMerge {
+		s.addJobs(b)
 	}
 	b.addWriter(f.handle, f.metadata)
 	b.addSegment(f.handle, uint64(w.offset), w.data, w.base)

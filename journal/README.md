@@ -107,6 +107,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 
 - [The data path: immutable objects and extents](contents-data-path.md)
 - [Every change of contents is conditional](conditional-commits.md)
+- [Write-backs that follow the end of their job](late-write-backs.md)
 - [Bounds on the queue and on compaction](bounded-compaction.md)
 - [Collecting objects, and who may](garbage-collection.md)
 - [One rule for deleting objects and stores](deletion-rule.md)

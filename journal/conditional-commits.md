@@ -53,7 +53,7 @@ in each write-back would leave the same loss for a concurrent `ftruncate` to the
 
 The process does wait for the reply to a write-back. So once a descriptor of the file was closed, that reply waits for the commit, for up to
 3 s as a FLUSH does, and a RELEASE abandons only what that wait has left. Write-backs that arrive during a commit share the next. A kernel that
-copies pages for their write-back does not make the process wait, so there a retry within those 3 s is not protected.
+copies pages for their write-back does not make the process wait, and neither does one that holds the address space. [A later entry](late-write-backs.md) covers those.
 
 The 3 s count from the commit's last progress, and a process that exits with 0 loses only the superseded bytes, since [one shared byte dropped all its stores](bugs/shared-byte-drops-mapped-stores.md).
 

@@ -36,6 +36,8 @@ is *invisible* if the mount cannot read its system call.
 | An invisible `ftruncate` | It and the kernel's truncation after a failed asynchronous write send the same SETATTR. Both get an error, which the kernel ignores. | `InvisibleTruncationToFormerSizeIsInterruptedOnce` |
 | An invisible read of over 1 MiB | Its second READ equals the first of the next call. | `KnownBugInvisibleLargeReadMixesVersions` |
 | An invisible append of over 256 vectors | Its first WRITE equals that of an append of 256. | `InvisibleVectorAppendIsWhole` |
+| A stalled mapping beside another | A neighbour that stores one byte, and a retry that also stores unchanged values beside it. See [the design](late-write-backs.md). | `KnownBugStalledMappingIsConfusedWithItsRetry` |
+| The late write-back of an invisible job | A store that precedes another mount's write, and one that follows it. | `KnownBugUnnoticedExitOverwritesRetry` |
 | An invisible `rename` | Its two lookups equal those of two other calls, and the kernel decides from them. | `KnownBugInvisibleRenameFailsForFormerState`, `KnownBugInvisibleRenameIsSkipped` |
 | An invisible change of a replaced name | A change by path, which may go to the replacement, and one by descriptor, which must not. | `InvisibleCallOnReplacedNameIsStaleOnlyForChanges` |
 | An invisible `..` | Two GETATTRs of one path, and two of separate calls. | `KnownBugInvisibleDotDotReachesFormerParent` |

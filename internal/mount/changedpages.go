@@ -28,7 +28,10 @@ func (f *fileSystem) dropChangedPages(nodeID uint64, file *openFile, shared *con
 	ctx, cancel := context.WithTimeout(f.shutdown.aborted, comparisonTimeout)
 	defer cancel()
 	changes, next := shared.FindChanges(ctx, file.pageVersion.checkpoint)
-	candidates := file.cleanPages.listOffsets(changes)
+	var candidates []uint64
+	if !next.HasEndedJob { // A page that equals the file can still have the stores of that job.
+		candidates = file.cleanPages.listOffsets(changes)
+	}
 	kept := findCurrentPages(ctx, file, shared, candidates[:min(len(candidates), int(maxComparedBytes/pageSize))])
 	var start uint64
 	for _, change := range changes {

@@ -25,21 +25,8 @@ type writer struct {
 	hasUnreportedWrite atomic.Bool
 	// isFlushed is set once a descriptor of the handle was closed. Only mappings may then keep it open.
 	isFlushed atomic.Bool
-	// closerID is the process that has closed the descriptors, or 0 if there were several.
-	closerID atomic.Uint32
-	// hasSucceeded is set if that process was exiting with the code 0 when a write-back last gave up.
-	hasSucceeded atomic.Bool
-}
-
-// recordExits precedes the reply to a write-back of file that has given up, for which an exiting process still waits.
-func (f *fileSystem) recordExits(file *openFile) {
-	for _, w := range f.writers.listValues() {
-		if w.file == file && w.isFlushed.Load() {
-			w.hasSucceeded.Store(false)
-			// During an execve(2), this read of /proc waits for the write-back.
-			waitBriefly(func() { w.hasSucceeded.Store(isExitingWithSuccess(w.closerID.Load())) })
-		}
-	}
+	// job is nil unless the handle can be mapped for writing.
+	job *job
 }
 
 // recordResult takes the result of a commit, and returns the one for the program.
@@ -126,6 +113,7 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 		file.endSplitAppend(file.splitAppend.Load())
 		var err error
 		if w, found := f.writers.get(in.Fh); found {
+			w.job.addProcess(c)
 			err = f.commitWriter(c.ctx, w, w.Sync)
 		} else {
 			err = f.commitFile(c.ctx, file)
@@ -161,11 +149,8 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 			file.endSplitAppend(split)
 		}
 		if w, found := f.writers.get(in.Fh); found {
-			if !w.isFlushed.Swap(true) {
-				w.closerID.Store(c.caller.processID)
+			if w.job.addProcess(c); !w.isFlushed.Swap(true) {
 				file.flushedWriterCount.Add(1)
-			} else if w.closerID.Load() != c.caller.processID {
-				w.closerID.Store(0)
 			}
 			err = f.commitWriter(c.ctx, w, w.Flush)
 		}
@@ -203,12 +188,8 @@ func (f *fileSystem) releaseHandle(file *openFile, handle uint64) {
 		if f.writers.remove(handle); w.isFlushed.Load() {
 			file.flushedWriterCount.Add(-1)
 		}
-		// No program can wait for its writes any more.
-		if w.hasSucceeded.Load() {
-			w.ReleaseAfterSuccess()
-		} else {
-			w.Release()
-		}
+		w.Release() // No program can wait for its writes any more.
+		defer w.job.close()
 	}
 	isOwned := func(held lockRecord) bool { return held.handle == handle }
 	if isWriter || f.locks.hasLock(file.number, isOwned) {

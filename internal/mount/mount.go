@@ -123,6 +123,7 @@ type fileSystem struct {
 	files       fileTable
 	// writers holds the writable handles, if the mount has a data directory.
 	writers        nodeMap[*writer]
+	processes      nodeMap[*process]
 	handleSequence atomic.Uint64
 	locks          lockTable
 	directories    nodeMap[*openDirectory]

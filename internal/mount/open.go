@@ -133,8 +133,15 @@ func (f *fileSystem) attachContents(c call, file *openFile, info *client.FileInf
 		return nil
 	}
 	options.Flag, options.Info = os.O_RDWR|int(flags&syscall.O_APPEND), info
+	var mappers *job
+	if flags&syscall.O_ACCMODE == syscall.O_RDWR {
+		mappers = &job{table: &f.processes}
+		options.Job = mappers
+	}
 	w, err := f.openWriter(c.ctx, file, options)
 	if err == nil {
+		w.job = mappers
+		w.job.addProcess(c)
 		f.writers.put(handle, w)
 	}
 	return err

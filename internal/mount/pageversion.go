@@ -45,14 +45,15 @@ func (f *fileSystem) trackPages(file *openFile) {
 		return
 	}
 	version.firstPage.Do(func() { // Nothing else uses the checkpoint before mayHavePages is set.
-		version.setCheckpoint(shared.GetCheckpoint())
+		version.setCheckpoint(shared, shared.GetCheckpoint())
 		version.mayHavePages.Store(true)
 		f.inodes.recordPages(file.number)
 		f.startPolling()
 	})
 }
 
-func (v *pageVersion) setCheckpoint(checkpoint contents.Checkpoint) {
+func (v *pageVersion) setCheckpoint(shared *contents.File, checkpoint contents.Checkpoint) {
+	shared.ConfirmCheckpoint(checkpoint)
 	v.checkpoint = checkpoint
 	v.externalChangeCount.Store(checkpoint.ExternalChangeCount)
 }
@@ -80,9 +81,9 @@ func (f *fileSystem) dropStalePages(nodeID uint64, file *openFile) (isTracked bo
 	// Until the new checkpoint is set, adoptVersion must wait for the mutex.
 	if current := shared.GetCheckpoint(); version.isStale.Swap(false) {
 		f.loop.invalidateInode(nodeID, true)
-		version.setCheckpoint(current)
+		version.setCheckpoint(shared, current)
 	} else if current.ExternalChangeCount != version.checkpoint.ExternalChangeCount {
-		version.setCheckpoint(f.dropChangedPages(nodeID, file, shared))
+		version.setCheckpoint(shared, f.dropChangedPages(nodeID, file, shared))
 	}
 	return version.isTracked.Load()
 }

@@ -97,19 +97,6 @@ func readStatFile(path string) []string {
 // exitStatusIndex is that of the field exit_code in the result of readStatFields.
 const exitStatusIndex = 49
 
-// isExitingWithSuccess reports whether a process is ending with the exit code 0. It is false for one that it cannot inspect.
-func isExitingWithSuccess(processID uint32) bool {
-	const flagsIndex, exitingFlag = 6, 0x4 // PF_EXITING
-	directory := getProcDirectory(processID)
-	fields := readStatFile(directory + "/stat")
-	if len(fields) <= exitStatusIndex {
-		return false
-	}
-	flags, _ := strconv.ParseUint(fields[flagsIndex], 10, 32)
-	_, err := os.ReadFile(directory + "/io") // Without the permission for this file, each exit code reads as 0.
-	return err == nil && flags&exitingFlag != 0 && fields[exitStatusIndex] == "0"
-}
-
 // isExitingAfterSignal reports whether a thread is ending by one of terminationSignals, or with the exit code 128 plus
 // such a signal.
 func isExitingAfterSignal(threadID uint32) bool {

@@ -72,6 +72,9 @@ func (f *fileSystem) readPages(c call, file *openFile, in *fuse.ReadIn, buffer [
 	c.ctx, cancel = f.limitReadAhead(c.ctx, in)
 	defer cancel()
 	writeCount, truncationCount := file.padding.writeCount.Load(), file.truncations.count.Load()
+	if w, found := f.writers.get(in.Fh); found {
+		w.job.addProcess(c)
+	}
 	f.recordPageRead(file)
 	if err := f.waitForOvertakenChange(file); err != nil {
 		return nil, err

@@ -132,8 +132,8 @@ func (f *fileSystem) writePages(c call, w *writer, data []byte, offset uint64) e
 	// The kernel keeps the pages even after a failure, and would write those bytes again.
 	if _ = file.cleanPages.record(f.directory, data, offset, false); err == nil {
 		// A process that has closed its descriptor sends no FLUSH at its exit, and does not wait for the RELEASE.
-		if file.flushedWriterCount.Load() > 0 && w.CommitChanges(ctx, exitTimeout) {
-			f.recordExits(file)
+		if file.flushedWriterCount.Load() > 0 {
+			w.CommitChanges(ctx, exitTimeout)
 		}
 		return nil
 	}

@@ -38,8 +38,15 @@ A view with unread extents costs a copy of the known ones. An abandoned write re
 ## What remains
 
 The write is dropped without the evidence: after a compaction by a mount of 65ef5a25, and after two compactions of which the first one's object was collected. By default that takes an outage of 24 hours.
-It is also dropped for an earlier write of its range that the mount had not seen (`TestKnownBugAbandonedWriteIsDroppedForAnEarlierWrite`).
+
+## An earlier write that the mount had not seen
+
+A stalled upload sends no attempt, so the mount never learned of such a write, although it could reach the servers. A `close` that has waited for 0.5 s now refreshes the view, at the cost of one read.
+Doing so at once would add a request to each file. Doing so when the `close` gives up would take the output of an early retry for an earlier write.
+
+If the mount is cut off, no fix is possible without a clock. Whether the other client writes just before or just after the `close` gives up, the mount receives the same messages, and the servers' log differs only in its times.
+[A tolerance of change times](../conditional-commits.md) was built and replaced, since a clock that is set back lets it overwrite a retry. `TestKnownBugAbandonedWriteIsDroppedForAnEarlierWrite` has that case.
 
 ## Test
 
-`TestAbandonedWriteIsDroppedAfterCompactionsOnlyIfItsRangeWasWritten`, `TestAbandonedWriteToAFileWithManyExtentsIsDroppedOnlyIfItsRangeWasChanged`.
+`TestWriteThatIsAbandonedInAStorageOutageFollowsAnEarlierWrite`, `TestAbandonedWriteIsDroppedAfterCompactionsOnlyIfItsRangeWasWritten`, `TestAbandonedWriteToAFileWithManyExtentsIsDroppedOnlyIfItsRangeWasChanged`.

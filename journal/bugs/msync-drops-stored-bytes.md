@@ -30,3 +30,4 @@ Take a page with `1999`, which another mount has changed to `2000`. One program 
   lease that expires changes nothing. The writer would have to wait without a bound, which [the guarantees](../../docs/guarantees.md) exclude.
 
 Waiting only for mounts that respond would narrow the bug. It needs a channel from the servers to the mounts, or a delay of a poll interval in each commit to a mapped file, and was not built.
+A shorter poll does not close the window either: with 10 ms and with 1 ms instead of 1 s, the test still lost the store in 10 of 10 runs.

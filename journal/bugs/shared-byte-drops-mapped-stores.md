@@ -38,16 +38,17 @@ The exit of a job with only a mapping, killed or not, waits for its turn, and no
 Consecutive ordinary writes of one descriptor share a segment, and are dropped together. They are abandoned only by a signal or `--timeout`, which fail the `close`, so that stays.
 The 3 s limit of a FLUSH applies only to a process that a signal ends: contention never abandons the writes of a normal exit.
 
+## The second fix
+
+That fix missed a `munmap`, a child process that had closed the descriptor, a second job on the mount, an invisible job, and a `write` of most of the bytes. [Now](../late-write-backs.md) another client's `write` costs only its own
+bytes in all of those cases. For a conflict with another mapping, the mount asks the job's pidfds at the time of the merge, which covers the first three.
+
 ## What remains
 
-The adjacent stores are still dropped if the stall meets a `munmap`, if several processes have closed the descriptor, if the mount cannot inspect the process, or if another writer of
-that file on the mount fails or closes meanwhile. If a job has exited with 0 and its second run has changed at most half of those bytes, that run keeps each byte
-that it has changed, but not a store of an unchanged value.
-
-The new test first failed because its job did not wait for its write-back at all, and then replaced a write that followed its exit. Linux 7.3 apparently holds the address space while it resizes
-the futex hash for new threads: with that hash disabled, the job waits. So a retry within 3 s is not protected from a job that ends just after it has started threads
-(`TestKnownBugExitBeforeWritebackOverwritesRetry`).
+A neighbour's mapping and a retry's mapping can send the same write-back, so any rule fails one of them. After a stall, the adjacent stores are dropped if most of the bytes conflict, if the job is invisible, or if another writer of
+that file on the mount fails. Otherwise a second run keeps each byte that it has changed, but not a store of an unchanged value.
 
 ## Test
 
-`TestWriteBackThatWaitsForOtherClientsIsNotAbandoned`, `TestStalledWriteBackEndsItsWait`, `TestOnlySuccessfulJobKeepsStoresBesideASharedByte`, `TestWriteBackOfASuccessfulJobLosesOnlySupersededBytes`, `TestKnownBugStalledUnmapLosesAdjacentStores`.
+`TestWriteBackThatWaitsForOtherClientsIsNotAbandoned`, `TestStalledWriteBackEndsItsWait`, `TestOnlyFailedJobLosesStoresBesideAMappedByte`, `TestInvisibleJobKeepsStoresBesideAWrittenByte`,
+`TestStalledWriteBackLosesAdjacentBytesOnlyToAPossibleRetry`, `TestKnownBugStalledMappingIsConfusedWithItsRetry`.

@@ -35,6 +35,10 @@ fault, and many tests pause one. Mounts of other users than root, and most in co
 ## Other attempts
 
 - A dirty page as a trigger. With one in a mapping and the mount process stopped, `syncfs` returned after 0.2 ms. The kernel does not wait for that write-back, so the trigger would only shorten the 3 s.
+- A dirty page that the mount keeps locked. The kernel does wait for its flusher thread, and that waits for the lock of each dirty page. The commit "Add a prototype that delays syncfs with a locked page" dirties three
+  pages of a file of its own, and locks the last with a notification whose source faults. On Linux 7.3 the write-back of the first told it of `syncfs`, which returned only after the unlock. So it could commit in between.
+  But **SIGKILL did not end that wait,** and `umount` gave `EBUSY`. A paused mount would thus block `syncfs` worse than with `fuseblk`. The pages would have to be locked before each first buffered `write` returns, and the mount
+  would wait for itself when it is killed. Kernels with `SB_I_NO_DATA_INTEGRITY` skip the wait in `sync(2)`, according to that patch. It was not built into the mount, and the next commit reverts the prototype.
 - Committing each `write` closes the window, at a round trip and two syncs for each. It was not built.
 
 ## Later kernels

@@ -6,6 +6,8 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -26,30 +28,33 @@ func init() {
 	if path == "" {
 		return
 	}
-	descriptor, _ := unix.Open(path, unix.O_RDWR, 0)
+	descriptor, end := 3, os.Getenv(mappedEndVariable)
+	if !strings.HasPrefix(end, "inherited") {
+		descriptor, _ = unix.Open(path, unix.O_RDWR, 0)
+	}
 	mapping, err := unix.Mmap(descriptor, 0, len("new"), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	if err != nil {
 		os.Exit(1)
 	}
-	end := os.Getenv(mappedEndVariable)
-	if end != "" && end != "signal during resize" {
+	if end != "" {
 		// While Linux resizes the futex hash for new threads, it holds the address space, whose write-back would then follow the exit.
 		const futexHashOption, setSlotsOperation = 78, 1
 		_ = unix.Prctl(futexHashOption, setSlotsOperation, 0, 0, 0) // A kernel without that hash refuses the option.
-	}
-	if end != "" {
+		if strings.HasPrefix(end, "child") {
+			_ = exec.Command("true").Run() //nolint:noctx // The test ends this process.
+		}
 		_ = unix.Close(descriptor)
 	}
 	copy(mapping, "new")
 	fmt.Println()
 	_, _ = io.Copy(io.Discard, os.Stdin)
-	switch end {
-	case "signal", "signal during resize":
-		_ = unix.Kill(os.Getpid(), unix.SIGKILL)
-	case "failure":
-		os.Exit(1)
-	case "munmap":
+	if strings.Contains(end, "munmap") {
 		_ = unix.Munmap(mapping)
+	}
+	if strings.HasSuffix(end, "signal") {
+		_ = unix.Kill(os.Getpid(), unix.SIGKILL)
+	} else if end == "failure" {
+		os.Exit(1)
 	}
 	os.Exit(0)
 }
@@ -86,53 +91,177 @@ func killJobWithMappedWrites(t *testing.T, flags ...string) {
 	})
 }
 
-// runJobBesideSharedByte returns the file "old" after a job has stored "new" and ended during a stall, and another mount has written "R" to it.
-func runJobBesideSharedByte(t *testing.T, end string) string {
-	f, storage := startFaultyFixture(t)
-	m, otherPath := f.mount(), f.mount().Path("mapped")
-	writeFile(t, otherPath, "old")
-	number := getStatus(t, otherPath).Ino
-	job := exec.CommandContext(t.Context(), "/proc/self/exe")
-	job.Env = append(os.Environ(), mappedPathVariable+"="+m.Path("mapped"), mappedEndVariable+"="+end)
+// startMappedJob returns once a job has stored "new" to the file at path. It ends when input is closed.
+func startMappedJob(t *testing.T, path, end string) (job *exec.Cmd, input io.Closer) {
+	job = exec.CommandContext(t.Context(), "/proc/self/exe")
+	job.Env = append(os.Environ(), mappedPathVariable+"="+path, mappedEndVariable+"="+end)
+	if strings.HasPrefix(end, "inherited") {
+		job.ExtraFiles = []*os.File{openFile(t, path, os.O_RDWR)}
+	}
 	input, inputError := job.StdinPipe()
 	output, outputError := job.StdoutPipe()
 	require.NoError(t, errors.Join(inputError, outputError, job.Start()))
 	_, err := output.Read(make([]byte, 1))
 	require.NoError(t, err)
+	return job, input
+}
 
-	blocked := storage.blockCommits(t, number)
+// replaceStart commits text at the start of the file at path.
+func replaceStart(t *testing.T, path, text string, isMapped bool) {
+	if !isMapped {
+		require.NoError(t, writeDurably(path, 0, text))
+		return
+	}
+	file := openFile(t, path, os.O_RDWR)
+	copy(mapFile(t, file, len(text)), text)
+	require.NoError(t, file.Sync())
+}
+
+// sharedByteCase is a job that stores "new" to the file "old" and ends during a stall, after which another mount commits text.
+type sharedByteCase struct {
+	end, text string
+	isMapped  bool
+	expected  string
+}
+
+// runJobsBesideSharedByte compares each file with the expected text. The jobs share one stall.
+func runJobsBesideSharedByte(t *testing.T, isInvisible bool, cases ...sharedByteCase) (violation error) {
+	f, storage := startFaultyFixture(t)
+	var m *harness.Mount
+	if isInvisible {
+		m = f.mountInPIDNamespace()
+	} else {
+		m = f.mount()
+	}
+	other, jobs, blockages := f.mount(), make([]*exec.Cmd, len(cases)), make([]*blockage, len(cases))
+	for index, c := range cases {
+		name := strconv.Itoa(index)
+		writeFile(t, other.Path(name), "old")
+		var input io.Closer
+		jobs[index], input = startMappedJob(t, m.Path(name), c.end)
+		blockages[index] = storage.blockCommits(t, getStatus(t, other.Path(name)).Ino)
+		require.NoError(t, input.Close())
+	}
+	for index, job := range jobs {
+		if end := cases[index].end; end == "zombie" {
+			require.NoError(t, unix.Waitid(unix.P_PID, job.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil))
+			defer job.Wait() //nolint:errcheck // The expected text needs the exit code 0.
+		} else {
+			require.Equal(t, end != "failure" && !strings.HasSuffix(end, "signal"), job.Wait() == nil, end)
+		}
+	}
+	require.NoError(t, os.Mkdir(m.Path("directory"), 0o755)) // The mount reads each RELEASE before this request.
+	for index, c := range cases {
+		name := strconv.Itoa(index)
+		storage.admitLaterCommits(blockages[index], 1)
+		replaceStart(t, other.Path(name), c.text, c.isMapped)
+		blockages[index].resume()
+		getStatus(t, m.Path(name)) // It waits for the commit.
+		if err := compareText(t, c.expected, other.Path(name)); err != nil {
+			violation = errors.Join(violation, fmt.Errorf("%+v: %w", c, err))
+		}
+	}
+	return violation
+}
+
+// A write shows which bytes it has replaced, so the file is that of a local disk. A mapping hides its stores of unchanged values.
+func TestOnlyFailedJobLosesStoresBesideAMappedByte(t *testing.T) {
+	require.NoError(t, runJobsBesideSharedByte(t, false, []sharedByteCase{
+		{"success", "R", true, "Rew"}, {"zombie", "R", true, "Rew"}, {"munmap", "R", true, "Rew"}, {"child", "R", true, "Rew"},
+		{"signal", "Rld", true, "Rld"}, {"failure", "Rld", true, "Rld"}, {"munmap, signal", "Rld", true, "Rld"}, {"child, signal", "Rld", true, "Rld"},
+		{"success", "RRd", true, "RRd"},
+		{"success", "R", false, "Rew"}, {"munmap", "R", false, "Rew"}, {"success", "RR", false, "RRw"},
+		{"signal", "R", false, "Rew"}, {"signal", "Rld", false, "Rld"}, {"success", "Rld", false, "Rld"},
+	}...))
+}
+
+func TestInvisibleJobKeepsStoresBesideAWrittenByte(t *testing.T) {
+	require.NoError(t, runJobsBesideSharedByte(t, true, sharedByteCase{"munmap", "R", false, "Rew"}, sharedByteCase{"signal", "Rld", true, "Rld"}))
+}
+
+// Each pair of cases sends the same requests.
+func TestKnownBugStalledMappingIsConfusedWithItsRetry(t *testing.T) {
+	knownbug.RequireFailure(t, "shared-byte-drops-mapped-stores", runJobsBesideSharedByte(t, false,
+		sharedByteCase{"success", "R", true, "Rew"}, sharedByteCase{"success", "Rld", true, "Rld"},
+		sharedByteCase{"success", "RR", true, "RRw"}, sharedByteCase{"success", "RRd", true, "RRd"}))
+}
+
+// holdAddressSpace keeps the mappings of a process beyond its exit until release is called, as the kernel does after the start of
+// a thread. It reads the process's environment into a page whose fault waits for the storage.
+func holdAddressSpace(t *testing.T, storage *faultyStorage, m *harness.Mount, path string, processID int) (release func()) {
+	writeFile(t, path, "page")
+	file, environment := openFile(t, m.Path(filepath.Base(path)), os.O_RDWR), openFile(t, fmt.Sprintf("/proc/%d/environ", processID), os.O_RDONLY)
+	blocked := addBlockage(t, &storage.blockedReads, getStatus(t, path).Ino)
+	page, result := mapFile(t, file, 1), make(chan error, 1)
+	go func() { result <- getError(unix.Read(int(environment.Fd()), page)) }()
+	blocked.waitForCalls(1)
+	return func() {
+		blocked.resume()
+		require.NoError(t, <-result) // The read ends with the write-back.
+	}
+}
+
+// runJobWithLateWriteBack returns the result of compareText after retry has followed the end of a job, and preceded its write-back.
+func runJobWithLateWriteBack(t *testing.T, storage *faultyStorage, m, other, holder *harness.Mount, name, end, expected string, retry func(path string)) error {
+	writeFile(t, other.Path(name), "old")
+	job, input := startMappedJob(t, m.Path(name), end)
+	release := holdAddressSpace(t, storage, holder, other.Path(name+".page"), job.Process.Pid)
 	require.NoError(t, input.Close())
-	require.Equal(t, end == "success" || end == "munmap", job.Wait() == nil)
-	require.NoError(t, os.Mkdir(m.Path("directory"), 0o755)) // The mount reads the job's RELEASE before this request.
-	storage.admitLaterCommits(blocked, 1)
-	require.NoError(t, writeDurably(otherPath, 0, "R"))
-	blocked.resume()
-	getStatus(t, m.Path("mapped")) // It waits for the commit.
-	data, err := os.ReadFile(otherPath)
+	require.Equal(t, end == "success", job.Wait() == nil)
+	retry(other.Path(name))
+	release()
+	getStatus(t, m.Path(name)) // It waits for the commit.
+	return compareText(t, expected, other.Path(name))
+}
+
+func TestWriteBackAfterExitDoesNotOverwriteRetry(t *testing.T) {
+	f, storage := startFaultyFixture(t)
+	m, other, holder := f.mount(), f.mount(), f.mount()
+	for name, test := range map[string]struct {
+		end, expected string
+		retry         func(path string)
+	}{
+		"nothing":      {"signal", "new", func(string) {}},
+		"write":        {"signal", "Rld", func(path string) { replaceStart(t, path, "Rld", false) }},
+		"mapping":      {"signal", "Rld", func(path string) { replaceStart(t, path, "Rld", true) }},
+		"header":       {"success", "Rew", func(path string) { replaceStart(t, path, "R", true) }},
+		"second run":   {"success", "Rld", func(path string) { replaceStart(t, path, "Rld", false) }},
+		"truncation":   {"signal", "Rld", func(path string) { writeFile(t, path, "Rld") }},
+		"former_bytes": {"signal", "old", func(path string) { replaceStart(t, path, "old", false); getStatus(t, m.Path("former_bytes")) }},
+	} {
+		assert.NoError(t, runJobWithLateWriteBack(t, storage, m, other, holder, name, test.end, test.expected, test.retry), name)
+	}
+}
+
+// The job is invisible, or shares its handle with a process that continues.
+func TestKnownBugUnnoticedExitOverwritesRetry(t *testing.T) {
+	f, storage := startFaultyFixture(t)
+	other, holder := f.mount(), f.mount()
+	for end, m := range map[string]*harness.Mount{"signal": f.mountInPIDNamespace(), "inherited, signal": f.mount()} {
+		knownbug.RequireFailure(t, "exit-before-write-back-overwrites-retry",
+			runJobWithLateWriteBack(t, storage, m, other, holder, end, end, "Rld", func(path string) { replaceStart(t, path, "Rld", false) }))
+	}
+}
+
+// The page is stale, since the other mount's write precedes the next poll.
+func TestUnmapReplacesEarlierWriteOfOtherMount(t *testing.T) {
+	f := startSerialFixture(t)
+	path, otherPath := f.mount().Path("file"), f.mount().Path("file")
+	writeFile(t, otherPath, "old")
+	file := openFile(t, path, os.O_RDWR)
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 	require.NoError(t, err)
-	return string(data)
-}
-
-func TestOnlySuccessfulJobKeepsStoresBesideASharedByte(t *testing.T) {
-	for end, expected := range map[string]string{"success": "Rew", "signal": "Rld", "failure": "Rld"} {
-		t.Run(end, func(t *testing.T) { require.Equal(t, expected, runJobBesideSharedByte(t, end)) })
-	}
-}
-
-func TestKnownBugStalledUnmapLosesAdjacentStores(t *testing.T) {
-	var violation error
-	if text := runJobBesideSharedByte(t, "munmap"); text != "Rew" {
-		violation = fmt.Errorf("the file has %q instead of \"Rew\"", text)
-	}
-	knownbug.RequireFailure(t, "shared-byte-drops-mapped-stores", violation)
-}
-
-func TestKnownBugExitBeforeWritebackOverwritesRetry(t *testing.T) {
-	var violation error
-	if text := runJobBesideSharedByte(t, "signal during resize"); text != "Rld" {
-		violation = fmt.Errorf("the file has %q instead of \"Rld\"", text)
-	}
-	knownbug.ExpectFailure(t, "shared-byte-drops-mapped-stores", violation)
+	// Apart from the open, the only request on the handle comes from a child that closes the descriptor and ends.
+	readerMapping, err := unix.Mmap(int(openFile(t, path, os.O_RDONLY).Fd()), 0, 3, unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(t, err)
+	require.Equal(t, "old", readMapping(t, readerMapping))
+	require.NoError(t, unix.Munmap(readerMapping))
+	runScript(t, "true")
+	replaceStart(t, otherPath, "two", false)
+	copy(mapping, "NEW")
+	require.NoError(t, unix.Munmap(mapping))
+	getStatus(t, path) // It waits for the commit.
+	requireText(t, "NEW", otherPath)
 }
 
 func TestSyncWaitsForDeferredWriteback(t *testing.T) {
