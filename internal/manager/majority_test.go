@@ -172,3 +172,46 @@ func TestKnownBugLostServerIsAwaitedAfterARebuild(t *testing.T) {
 		require.NoError(t, root.createFile(t, "/confirmed"))
 	})
 }
+
+func TestKnownBugRebootAfterAFailedStartStopsAPartition(t *testing.T) {
+	runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
+		rebooted := root.followers[1]
+		require.NoError(t, rebooted.Stop())
+		root.followers[0].Kill()
+		for _, managerNode := range c.Managers() {
+			c.Network.Cut(rebooted.Name, managerNode.Name)
+		}
+		rebooted.Start()
+		time.Sleep(20 * time.Millisecond)
+		rebooted.LosePower()
+		c.Network.HealAll()
+		rebooted.Start()
+		time.Sleep(rejoinTime)
+		knownbug.RequireFailure(t, "reboot-awaits-unfenced-peer", root.createFile(t, "/file"))
+	})
+}
+
+func TestKnownBugFullDiskIsNotFenced(t *testing.T) {
+	runRootGroup(t, testcluster.Config{}, func(t *testing.T, _ cluster, root rootGroup) {
+		fillDisk(root.followers[0].Disk)
+		require.NoError(t, root.createFile(t, "/stalls-the-disk"))
+		time.Sleep(2 * fencingTime)
+		root.followers[0].LosePower()
+		rebootNodes(root.followers[1])
+		knownbug.RequireFailure(t, "reboot-awaits-unfenced-peer", root.createFile(t, "/file"))
+	})
+}
+
+func TestKnownBugRebootedManagerWaitsForAFullDisk(t *testing.T) {
+	runRootGroup(t, testcluster.Config{ManagerCount: 3}, func(t *testing.T, c cluster, _ rootGroup) {
+		leader := c.getManagerLeader()
+		followers := slices.DeleteFunc(slices.Clone(c.Managers()), func(node *testcluster.Node) bool { return node == leader })
+		fillDisk(followers[0].Disk)
+		c.createFileSystem("stalls-the-disk", client.FileSystemOptions{OpenPartitions: 1})
+		time.Sleep(2 * fencingTime)
+		rebootNodes(followers[1])
+		dialed, _ := c.Dial(client.Config{})
+		_, err := dialed.CreateFileSystem(t.Context(), "other", client.FileSystemOptions{})
+		knownbug.RequireFailure(t, "reboot-awaits-unfenced-peer", err)
+	})
+}
