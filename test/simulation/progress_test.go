@@ -71,6 +71,7 @@ func getLastingFaultKinds() []lastingFaultKind {
 		{"cut_link", (*lastingFaults).cutOneLink},
 		{"crash", func(f *lastingFaults, server *testcluster.Node) { f.restart(server, server.Kill) }},
 		{"reboot", func(f *lastingFaults, server *testcluster.Node) { f.restart(server, server.LosePower) }},
+		{"fail_start", (*lastingFaults).failStart},
 		{"restart", func(f *lastingFaults, server *testcluster.Node) {
 			f.restart(server, func() { require.NoError(f.t, server.Stop()) })
 		}},
@@ -127,6 +128,16 @@ func (f *lastingFaults) restart(server *testcluster.Node, end func()) {
 	time.Sleep(drawDuration(f.random, 10*time.Millisecond, 10*time.Second))
 	server.Start()
 	f.hasStarted = true
+}
+
+// failStart has one run between a clean stop and the start end early, as one with a wrong setting does.
+func (f *lastingFaults) failStart(server *testcluster.Node) {
+	f.restart(server, func() {
+		require.NoError(f.t, server.Stop())
+		server.Start()
+		time.Sleep(drawDuration(f.random, 500*time.Microsecond, time.Second))
+		server.Kill()
+	})
 }
 
 // Once the last fault has begun, a partition with a live majority of intact disks commits within its bound. For any other,
@@ -341,6 +352,7 @@ func (f *lastingFaults) applyRemedy(problem health.Problem) {
 		}
 		// A recovery fails if its write shows that another disk is full, which status then reports. It also needs direct links.
 		f.isRecovered[partitionID] = true
+		f.cluster.Network.Heal(f.cutLink.from, f.clientHost) // No follower may be left to forward the client's calls.
 		if _, err = f.cluster.NewAdmin().RecoverPartition(ctx, arguments[3], partitionID, options); err != nil {
 			if f.t.Log(err); strings.Contains(err.Error(), "connect to "+f.cutLink.from+":") {
 				f.cluster.Network.HealAll()

@@ -12,8 +12,9 @@ import (
 const (
 	// maxJoinedRequests bounds the repeated requests that wait for one job.
 	maxJoinedRequests = 64
-	// jobIdleTimeout ends a job that has had no request for that long. It exceeds the 10 s after which a client repeats one.
-	jobIdleTimeout = 15 * time.Second
+	// jobIdleTimeout ends a job that has had no request for that long. A client repeats one after 10 s, or after 20 s while the
+	// server announces a backlog.
+	jobIdleTimeout = 25 * time.Second
 )
 
 // job is the executor's work on one mutation. A request that repeats the mutation joins it, and gets the same response.

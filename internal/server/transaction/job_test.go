@@ -23,8 +23,9 @@ func TestJobEndsOnlyWithoutRequests(t *testing.T) {
 		ctx, cancel := x.jobs.cancelWhenIdle(t.Context(), first.job)
 		defer cancel()
 		for range 5 {
-			time.Sleep(10 * time.Second)
+			time.Sleep(20 * time.Second) // A client waits that long for a server with a backlog.
 			require.True(t, x.joinJob(command()))
+			require.NoError(t, ctx.Err())
 		}
 		lastRequestTime := time.Now()
 		<-ctx.Done()
