@@ -154,6 +154,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 ## Tests and reviews
 
 - [Fault testing: the simulation and the history checker](fault-testing.md)
+- [Checking progress under faults that stay](lasting-faults.md)
 - [The fault runner, the fault tests, and what they found](fault-runner.md)
 - [Comparing replicas in the simulation](replica-comparison.md)
 - [A supervisor for the tests that start processes](test-supervisor.md)

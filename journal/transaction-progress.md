@@ -10,7 +10,8 @@ for older claims while its transaction held intents and its coordinator's turn, 
 
 - **An attempt has no timeout.** Each of its requests has one: 8 s or two transactions for a commit, 700 ms for a revocation. The router gives up
   sooner on a partition without a leader.
-- **A repeated request joins the job** of its client id and sequence. A job without a request for 15 s starts no further step.
+- **A repeated request joins the job** of its client id and sequence. A job without a request for 25 s starts no further step. The former 15 s were below the
+  20 s for which a client waits at a server with a backlog, so a long attempt started again there. That was found by reading; `TestJobEndsOnlyWithoutRequests` has the interval.
 - **A request is refused only between attempts**, after a conflict, so `STATUS_RETRY` still means that nothing applied. Its ticket keeps age and claims.
 - **Wait-die.** A prepare is refused at once behind an older claim. The mutation then ends its attempt, and waits with `KeyClaim` in the queues of all its
   participants, holding nothing but claims. Claims delay only younger operations, and attempts wait only for commits and for younger intents.

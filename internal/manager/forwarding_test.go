@@ -56,3 +56,20 @@ func TestClientOpensAFileSystemWhileItCannotReachTheLeader(t *testing.T) {
 		}
 	})
 }
+
+func TestLeaderThatReachesNoManagerHandsItsPartitionOver(t *testing.T) {
+	runCluster(t, testcluster.Config{ServerCount: 4}, func(t *testing.T, c cluster) {
+		fileSystem := c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1, PartitionThreshold: 20, RangeSize: 1000})
+		c.waitUntilSettled(time.Minute)
+		root := c.listPartitions("show")[0]
+		for _, managerNode := range c.Managers() {
+			c.Network.Cut(root.LeaderName, managerNode.Name)
+		}
+		makeDirectories(t, fileSystem, "filling", 30)
+		time.Sleep(20 * time.Second)
+		require.Zero(t, c.getStatus().UnavailablePartitionCount)
+		created, err := fileSystem.Mkdir(t.Context(), "/later", 0o755)
+		require.NoError(t, err)
+		require.Greater(t, created.Inode, uint64(1000), "the directory is not in a successor")
+	})
+}

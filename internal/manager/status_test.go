@@ -172,6 +172,9 @@ func TestStatusSuggestsNoRecoveryForServersThatAreCutOffFromTheManagers(t *testi
 			time.Sleep(20 * time.Second)
 			require.NotZero(t, c.getStatus().UnavailablePartitionCount)
 		}
+		for _, server := range c.Servers()[:2] { // They would otherwise pass their partitions to the third.
+			c.Network.Cut(server.Name, c.Servers()[2].Name)
+		}
 		cutOff(c.Servers()[:2]...)
 		servers := c.listServers().Servers
 		survey, err := c.NewAdmin().SurveyDisks(t.Context())

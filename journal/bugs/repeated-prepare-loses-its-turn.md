@@ -32,6 +32,10 @@ Traces of the longest renames showed two causes.
 
 The test dumps without a pause, so the slow partitions are frozen for much of the time. The rename of 25.6 s was a batch that had to be repeated, and spanned three dumps.
 
+A later series of 100 runs passed, with a median of 12.3 s, 16.1 s at 90%, and at most 19.0 s. Traces of the three longest renames show no lost turn. Each attempt at a cut takes 4.7 to 7.6 s,
+and the next follows within a second. The resolve of the worker's previous rename, the reads and the commits each wait for one of those freezes, so a rename spans two or three cuts.
+In two of the three, a leader also changed during an attempt.
+
 ## Cost
 
 The counts stay uneven for as long as such partitions are the only ones that could move.

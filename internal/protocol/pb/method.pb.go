@@ -42,6 +42,8 @@ const (
 	Method_METHOD_FORWARD_TRANSACTION Method = 27
 	// Request with probed_replica_id. Returns in leader_term the term in which that replica confirms reads, or zero.
 	Method_METHOD_GET_TERM Method = 21
+	// For servers. Empty and Response, whose status is STATUS_OK if the managers have just accepted a heartbeat.
+	Method_METHOD_CHECK_MANAGER_CONTACT Method = 28
 	// Served by servers and managers.
 	// RouteRequest and RouteDelta.
 	Method_METHOD_GET_ROUTE     Method = 10
@@ -68,6 +70,7 @@ var (
 		26: "METHOD_FORWARD_MUTATE",
 		27: "METHOD_FORWARD_TRANSACTION",
 		21: "METHOD_GET_TERM",
+		28: "METHOD_CHECK_MANAGER_CONTACT",
 		10: "METHOD_GET_ROUTE",
 		11: "METHOD_QUERY_WITNESS",
 		12: "METHOD_GET_USAGE",
@@ -75,22 +78,23 @@ var (
 		14: "METHOD_CONFIRM_DISK",
 	}
 	Method_value = map[string]int32{
-		"METHOD_UNSPECIFIED":         0,
-		"METHOD_READ":                1,
-		"METHOD_MUTATE":              2,
-		"METHOD_TRANSACTION":         3,
-		"METHOD_FREEZE":              7,
-		"METHOD_INSPECT_CUT":         8,
-		"METHOD_LOAD":                20,
-		"METHOD_FORWARD_READ":        25,
-		"METHOD_FORWARD_MUTATE":      26,
-		"METHOD_FORWARD_TRANSACTION": 27,
-		"METHOD_GET_TERM":            21,
-		"METHOD_GET_ROUTE":           10,
-		"METHOD_QUERY_WITNESS":       11,
-		"METHOD_GET_USAGE":           12,
-		"METHOD_GET_DISK_STATE":      13,
-		"METHOD_CONFIRM_DISK":        14,
+		"METHOD_UNSPECIFIED":           0,
+		"METHOD_READ":                  1,
+		"METHOD_MUTATE":                2,
+		"METHOD_TRANSACTION":           3,
+		"METHOD_FREEZE":                7,
+		"METHOD_INSPECT_CUT":           8,
+		"METHOD_LOAD":                  20,
+		"METHOD_FORWARD_READ":          25,
+		"METHOD_FORWARD_MUTATE":        26,
+		"METHOD_FORWARD_TRANSACTION":   27,
+		"METHOD_GET_TERM":              21,
+		"METHOD_CHECK_MANAGER_CONTACT": 28,
+		"METHOD_GET_ROUTE":             10,
+		"METHOD_QUERY_WITNESS":         11,
+		"METHOD_GET_USAGE":             12,
+		"METHOD_GET_DISK_STATE":        13,
+		"METHOD_CONFIRM_DISK":          14,
 	}
 )
 
@@ -276,7 +280,7 @@ const file_method_proto_rawDesc = "" +
 	"\x0eelection_count\x18\x06 \x01(\x04R\relectionCount\x12,\n" +
 	"\x12peer_message_count\x18\a \x01(\x04R\x10peerMessageCount\x12\x1d\n" +
 	"\n" +
-	"start_time\x18\b \x01(\x03R\tstartTime*\x81\x03\n" +
+	"start_time\x18\b \x01(\x03R\tstartTime*\xa3\x03\n" +
 	"\x06Method\x12\x16\n" +
 	"\x12METHOD_UNSPECIFIED\x10\x00\x12\x0f\n" +
 	"\vMETHOD_READ\x10\x01\x12\x11\n" +
@@ -288,7 +292,8 @@ const file_method_proto_rawDesc = "" +
 	"\x13METHOD_FORWARD_READ\x10\x19\x12\x19\n" +
 	"\x15METHOD_FORWARD_MUTATE\x10\x1a\x12\x1e\n" +
 	"\x1aMETHOD_FORWARD_TRANSACTION\x10\x1b\x12\x13\n" +
-	"\x0fMETHOD_GET_TERM\x10\x15\x12\x14\n" +
+	"\x0fMETHOD_GET_TERM\x10\x15\x12 \n" +
+	"\x1cMETHOD_CHECK_MANAGER_CONTACT\x10\x1c\x12\x14\n" +
 	"\x10METHOD_GET_ROUTE\x10\n" +
 	"\x12\x18\n" +
 	"\x14METHOD_QUERY_WITNESS\x10\v\x12\x14\n" +

@@ -97,6 +97,7 @@ func New(config Config) *Agent {
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_GET_INVENTORY), managers, a.getInventory)
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_STORE_TERM), managers, a.storeTerm)
 	rpc.HandleCall(a.Node.Server, rpc.Method(pb.ManagerMethod_MANAGER_METHOD_LIST_RECOVERED_GROUPS), []rpc.Role{rpc.RoleServer}, a.listRecoveredGroups)
+	rpc.HandleCall(a.Node.Server, rpc.Method(pb.Method_METHOD_CHECK_MANAGER_CONTACT), []rpc.Role{rpc.RoleServer}, a.checkManagerContact)
 	return a
 }
 
@@ -120,6 +121,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	a.tasks.Go(func() { a.runDelayMeter(ctx) })
 	a.tasks.Go(func() { a.fenceKeeper.runReviews(ctx) })
 	a.tasks.Go(func() { a.runRecoveryChecks(ctx) })
+	a.tasks.Go(func() { a.runIsolationChecks(ctx) })
 	if err := a.runHeartbeats(ctx); ctx.Err() == nil {
 		return err
 	}
