@@ -60,6 +60,30 @@ a restore, a restart and a repair. The highest resident size was 307 MiB, and no
 
 That short form at first read one heartbeat 1.5 s after the churn, and failed 2 of 24 runs. A follower applies a purge up to 300 ms late, and the heartbeat was a second old. It now waits for the budget.
 
+### In cgroups
+
+The soak now has six servers in three zones, each in a memory cgroup of 384 MiB from which it takes its limit. The only setting is a partition size of 24 MiB, in proportion to that limit. Every eighth file has an
+extent, though no object on the storage, and `gc` runs every 10 s, as a writable mount would. A server is down for 10 s in a restart, a zone for 40 s, and a server until its repair has ended.
+The reports are sampled every 250 ms. A zone that a round does not interrupt has one replica of each partition, so its trash is what can be restored.
+
+It passed 23 minutes on four cores, most of them shared with other tests: 18.8 million files, about 20 times what the trash holds, and seven rounds. No server was killed, and no call failed. The worst of the rounds:
+
+| Event | Trash kept, of that at its start | Transient MiB of one server |
+|---|---|---|
+| Dump; `fsck`; `rm -r` of a quarter | 99% each | 22 |
+| Reads of 256 snapshots | 99% | 54 |
+| Restore of that quarter, which becomes live data | 95% | 54 |
+| Restart | 96% | 73 |
+| Loss and return of a zone | 93% | 114 |
+| Repair, in which one server takes all replicas of its zone | 56%, with the fullest server never below 86% of its budget | 51 |
+| Return after the repair | 98% | 73 |
+
+The highest resident size was 312 MiB. Live rows grew from about 26 to 44 MiB per server as the rate rose. Purged files with contents stay for two minutes, which may explain that; it was not measured.
+
+Four earlier runs did not finish. One had a wrong check: it required a full trash after replicas had moved to an empty server. One read the peak of a killed server, and two were stopped for newer code. One of those, before the
+[fix of the purge](bugs/repair-purges-too-much.md) and on overloaded cores, lost about 30% of the trash at the return of a zone, with a peak of 327 MiB. The trash of the returning servers hid that from the check, which therefore now
+reads the other zone.
+
 ## What the limit still refuses
 
 Four behaviours were listed as open bugs. Two had a part that the limit does not require, which is fixed: a full server [emptied the trash](bugs/full-server-empties-trash.md), and

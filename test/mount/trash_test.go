@@ -85,7 +85,7 @@ func TestRestoreGivesARepositoryAsItWasBeforeItsRemoval(t *testing.T) {
 
 // rm -i removes nothing after the end of its input, so the count of answers sets where it is interrupted.
 func TestRestoreJoinsTheRunsOfAnInterruptedRemoval(t *testing.T) {
-	f := startTinyFixture(t)
+	f := startFixture(t)
 	m, other := f.mount(), f.mount()
 	runScript(t, `cd "$1"; export GIT_CONFIG_GLOBAL=/dev/null; git init --quiet --template= shot; cd shot
 		git config user.name test; git config user.email test@example.com
