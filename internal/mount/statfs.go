@@ -8,16 +8,16 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/singleflight"
 
 	"github.com/mulberry-render-works/rangefs/client"
-	"github.com/mulberry-render-works/rangefs/internal/platform/blocking"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 )
 
 const (
 	// usageLifetime keeps programs that call statfs(2) often off the managers, whose figures are as old.
 	usageLifetime = time.Second
-	// usageTimeout bounds the wait for the managers. After it, the last figures are reported.
+	// usageTimeout bounds the wait for the managers, and that for the storage. After it, the last figures are reported.
 	usageTimeout = time.Second
 	// nominalFreeInodes and nominalBlocks stand for no limit. Some programs refuse to work with zero.
 	nominalFreeInodes = 1 << 40
@@ -29,6 +29,8 @@ type usageCache struct {
 	inodeCount, inodeQuota atomic.Uint64
 	expiresAt              atomic.Pointer[time.Time]
 	quotas                 atomic.Pointer[inodeQuotas]
+	space                  atomic.Pointer[syscall.Statfs_t]
+	spaceQueries           singleflight.Group
 }
 
 // inodeQuotas are the quotas of directories that applied to the inode of the last statfs(2).
@@ -47,7 +49,7 @@ func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, ou
 			if err != nil {
 				return err
 			}
-			out.FromStatfsT(&space)
+			out.FromStatfsT(space)
 		}
 		count, quota := f.getInodeUsage(c.ctx)
 		out.Ffree, out.NameLen = nominalFreeInodes, inode.MaxNameLength
@@ -68,14 +70,33 @@ func (f *fileSystem) StatFs(interrupt <-chan struct{}, header *fuse.InHeader, ou
 	})
 }
 
-func (f *fileSystem) readStorageSpace(ctx context.Context) (syscall.Statfs_t, error) {
+// readStorageSpace returns the last figures while the storage stalls, since umount(8) calls statfs(2).
+func (f *fileSystem) readStorageSpace(ctx context.Context) (*syscall.Statfs_t, error) {
 	ctx, cancel := f.applyTimeout(ctx)
 	defer cancel()
-	return blocking.Call(ctx, func() (space syscall.Statfs_t, _ error) {
-		if err := syscall.Statfs(f.directory, &space); err != nil {
-			return space, fmt.Errorf("%w: statfs of %s: %w", syscall.EIO, f.directory, err)
+	result := f.startSpaceQuery()
+	for timeout := time.After(usageTimeout); ; {
+		select {
+		case query := <-result:
+			return f.usage.space.Load(), query.Err
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-timeout:
+			if space := f.usage.space.Load(); space != nil {
+				return space, nil
+			}
 		}
-		return space, nil
+	}
+}
+
+func (f *fileSystem) startSpaceQuery() <-chan singleflight.Result {
+	return f.usage.spaceQueries.DoChan("", func() (any, error) {
+		var space syscall.Statfs_t
+		if err := syscall.Statfs(f.directory, &space); err != nil {
+			return nil, fmt.Errorf("%w: statfs of %s: %w", syscall.EIO, f.directory, err)
+		}
+		f.usage.space.Store(&space)
+		return &space, nil
 	})
 }
 

@@ -16,9 +16,10 @@ A mount [registers in the root's partition](../server-locks.md#after-a-crash) be
 
 Locks wait for the registration for 3 s from its start. It then continues in the background. It takes no part in exclusion: it only lets the next mount of the machine find the locks of a crash.
 
-The cost: if the mount crashes during that outage, its locks need `rangefs lock release`. A registration for the whole life of each mount would avoid that, but would leave a row for each machine
+At first the locks of a crash during that outage needed `rangefs lock release`. Now the mount keeps the registration in the bucket meanwhile, which costs each start of a mount one listing.
+A read-only mount cannot, so its shared locks still need the command. A registration for the whole life of each mount would cover those, but would leave a row for each machine
 that never returns, and a commit for each mount that never locks. A search of every partition at each start would cost mounts times partitions.
 
 ## Test
 
-`TestLockNeedsNoRootPartition`, `TestLateRegistrationOfAnIdleMountEnds`.
+`TestLockNeedsNoRootPartition`, `TestNextBootReleasesTheLocksOfACrashWithoutRootPartition`, `TestLateRegistrationOfAnIdleMountEnds`.

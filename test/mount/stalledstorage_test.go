@@ -43,7 +43,6 @@ func TestCallsOnStalledStorageTimeOut(t *testing.T) {
 	results := map[string]<-chan error{}
 	for name, call := range map[string]func() error{
 		"read":   func() error { _, err := files["read"].Read(make([]byte, 1)); return err },
-		"statfs": func() error { return unix.Fstatfs(int(files["read"].Fd()), new(unix.Statfs_t)) },
 		"flock":  func() error { return unix.Flock(int(files["flock"].Fd()), unix.LOCK_SH) },
 		"extend": func() error { return setRangeLock(files["extend"], unix.F_OFD_SETLK, unix.F_WRLCK, 0, 6) },
 		"unlock": func() error { return tryFlock(files["unlock"], unix.LOCK_UN) },
@@ -67,6 +66,20 @@ func TestCallsOnStalledStorageTimeOut(t *testing.T) {
 	))
 	require.ErrorIs(t, setRangeLock(contender, unix.F_OFD_SETLK, unix.F_WRLCK, 2, 2), syscall.EAGAIN)
 	requireOpenText(t, "pixels", files["read"])
+}
+
+func TestUnmountNeedsNoStorage(t *testing.T) {
+	skipUnlessRoot(t)
+	f, stall := startStallingFixture(t)
+	m := f.mount()
+	var expected, actual unix.Statfs_t
+	require.NoError(t, unix.Statfs(f.dataDirectory, &expected))
+	defer stall()()
+	result := make(chan error, 1)
+	go func() { result <- errors.Join(unix.Statfs(m.Directory, &actual), exec.Command("umount", m.Directory).Run()) }()
+	harness.WaitUntil(t, "umount has returned", func() bool { return len(result) > 0 })
+	require.NoError(t, <-result)
+	require.Equal(t, expected.Blocks, actual.Blocks)
 }
 
 // The first read blocks the goroutine of its request, and the second has one of its own.

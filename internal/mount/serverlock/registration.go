@@ -3,6 +3,10 @@ package serverlock
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io/fs"
+	"path"
+	"strconv"
 	"syscall"
 	"time"
 
@@ -14,12 +18,14 @@ import (
 // registrationTimeout bounds the delay of locks by the root's partition. It outlasts a failover.
 const registrationTimeout = 3 * time.Second
 
+// maxSubstituteSize exceeds any record without waits.
+const maxSubstituteSize = 64 << 10
+
 // registrationAttempt stores the registration, and is repeated for as long as the root's partition is unavailable.
 type registrationAttempt struct {
-	deadline time.Time
-	// done is closed once err is set.
-	done chan struct{}
-	err  error
+	// done is closed once err is set, and substituted once storeSubstitute has made its attempt.
+	done, substituted chan struct{}
+	err               error
 }
 
 func (a *registrationAttempt) isRunning() bool {
@@ -41,7 +47,7 @@ func (t *Table) register(ctx context.Context) error {
 	select {
 	case <-attempt.done:
 		return attempt.err
-	case <-time.After(time.Until(attempt.deadline)):
+	case <-attempt.substituted:
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()
@@ -55,8 +61,9 @@ func (t *Table) startRegistration() *registrationAttempt {
 	if last := t.lastAttempt; last != nil && (last.isRunning() || last.err == nil) {
 		return last
 	}
-	attempt := &registrationAttempt{deadline: time.Now().Add(registrationTimeout), done: make(chan struct{})}
+	attempt := &registrationAttempt{done: make(chan struct{}), substituted: make(chan struct{})}
 	t.lastAttempt = attempt
+	go t.storeSubstitute(attempt)
 	go func() {
 		defer close(attempt.done)
 		mark := lockfile.Range{Space: client.LockSpaceMounts, Type: syscall.F_RDLCK, Start: t.mount.hashName(), End: t.mount.hashName()}
@@ -68,6 +75,47 @@ func (t *Table) startRegistration() *registrationAttempt {
 		}
 	}()
 	return attempt
+}
+
+func (t *Table) getSubstitutePrefix() string {
+	return fmt.Sprintf("registrations/%016x/", t.mount.hashName())
+}
+
+// storeSubstitute keeps the registration in the bucket from registrationTimeout on, until the root's partition has it.
+func (t *Table) storeSubstitute(attempt *registrationAttempt) {
+	select {
+	case <-attempt.done:
+		return
+	case <-time.After(registrationTimeout):
+	}
+	key := t.getSubstitutePrefix() + strconv.FormatUint(t.holderID, 16)
+	ctx, cancel := context.WithTimeout(t.lifetime, registrationTimeout)
+	defer cancel()
+	if err := t.store.PutObject(ctx, key, record{Mount: t.mount}.encode()); err != nil && !errors.Is(err, fs.ErrExist) {
+		t.logger.Warn("cannot register the mount; after a crash, its locks need 'rangefs lock release'", "error", err)
+	}
+	close(attempt.substituted)
+	if <-attempt.done; attempt.err == nil {
+		_ = t.store.DeleteObject(t.lifetime, key) // The next mount deletes what remains.
+	}
+}
+
+// findEndedSubstitutes returns the keys of this machine's ended mounts by holder id. After a failure they may be incomplete.
+func (t *Table) findEndedSubstitutes(ctx context.Context) (map[uint64]string, error) {
+	keys := map[uint64]string{}
+	for info, err := range t.store.ListObjects(ctx, t.getSubstitutePrefix()) {
+		encoded := make([]byte, min(info.Size, maxSubstituteSize))
+		if err == nil {
+			_, err = t.store.ReadObject(ctx, info.Key, 0, encoded)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return keys, err
+		}
+		if holderID, err := strconv.ParseUint(path.Base(info.Key), 16, 64); err == nil && t.mount.hasEnded(GetMount(client.LockSet{Record: encoded})) {
+			keys[holderID] = info.Key
+		}
+	}
+	return keys, nil
 }
 
 // unregisterIfIdle cannot overlap register, whose caller has an owner.

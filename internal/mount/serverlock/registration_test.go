@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/object"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -17,7 +18,7 @@ import (
 func runWithoutRootPartition(t *testing.T, run func(f *fixture, holder, contender *owner, endOutage func())) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Cluster: testcluster.Start(t, testcluster.Config{ManagerCount: 1, ServerCount: 8}), t: t}
+		f := &fixture{Cluster: testcluster.Start(t, testcluster.Config{ManagerCount: 1, ServerCount: 8}), t: t, store: object.NewMemory()}
 		connection, _ := f.Dial(client.Config{Credentials: &client.Credentials{}})
 		var err error
 		f.root, err = connection.CreateFileSystem(t.Context(), "show", client.FileSystemOptions{OpenPartitions: 8})
@@ -59,6 +60,24 @@ func TestLockNeedsNoRootPartition(t *testing.T) {
 	})
 }
 
+func (f *fixture) requireNoSubstitute() {
+	for info := range f.store.ListObjects(f.t.Context(), "registrations/") {
+		require.Fail(f.t, "a substitute remains", info.Key)
+	}
+}
+
+func TestNextBootReleasesTheLocksOfACrashWithoutRootPartition(t *testing.T) {
+	runWithoutRootPartition(t, func(f *fixture, holder, contender *owner, endOutage func()) {
+		require.NoError(f.t, holder.table.Close(f.t.Context(), false))
+		endOutage()
+		f.startTable(describeBoot("10.0.0.1", 1)).ReleaseEndedMounts(f.t.Context())
+		require.ErrorIs(f.t, f.setRange(contender, shared), syscall.EAGAIN, "a mount of the same boot may still run")
+		f.startTable(describeBoot("10.0.0.1", 2)).ReleaseEndedMounts(f.t.Context())
+		require.NoError(f.t, f.setRange(contender, exclusive))
+		f.requireNoSubstitute()
+	})
+}
+
 func TestLateRegistrationOfAnIdleMountEnds(t *testing.T) {
 	runWithoutRootPartition(t, func(f *fixture, holder, _ *owner, endOutage func()) {
 		holder.Close()
@@ -66,5 +85,6 @@ func TestLateRegistrationOfAnIdleMountEnds(t *testing.T) {
 		endOutage()
 		time.Sleep(idleTimeout)
 		require.Empty(f.t, f.listSets())
+		f.requireNoSubstitute()
 	})
 }

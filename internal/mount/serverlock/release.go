@@ -29,7 +29,10 @@ func (t *Table) ReleaseEndedMounts(ctx context.Context) {
 }
 
 func (t *Table) tryReleaseEndedMounts(ctx context.Context) error {
-	hasEnded := func(set client.LockSet) bool { return t.mount.hasEnded(GetMount(set)) }
+	// A substitute is deleted only after the registration, so it is read first. A stalled bucket must not delay the rest for long.
+	bounded, cancel := context.WithTimeout(ctx, registrationTimeout)
+	defer cancel()
+	keys, storeError := t.findEndedSubstitutes(bounded)
 	neighbors := client.LockRange{Space: client.LockSpaceMounts, IsExclusive: true, Start: t.mount.hashName(), End: t.mount.hashName()}
 	sets, err := t.root.FindLocks(ctx, client.RootInode, t.holderID, neighbors, 0)
 	if err != nil {
@@ -37,22 +40,29 @@ func (t *Table) tryReleaseEndedMounts(ctx context.Context) error {
 	}
 	// A listing that follows the end of a mount has all its sets.
 	isEnded := map[uint64]bool{}
+	for holderID := range keys {
+		isEnded[holderID] = true
+	}
 	for _, set := range sets {
-		if hasEnded(set) {
+		if t.mount.hasEnded(GetMount(set)) {
 			isEnded[set.HolderID] = true
 		}
 	}
 	if len(isEnded) == 0 {
-		return nil
+		return storeError
 	}
 	if sets, err = t.root.ListLocks(ctx); err != nil {
 		return err
 	}
 	sets = slices.DeleteFunc(sets, func(set client.LockSet) bool { return !isEnded[set.HolderID] })
-	if err = deleteSets(ctx, t.root, sets); err == nil {
-		t.logger.Info("released the locks of this machine's former mounts", "mount_count", len(isEnded))
+	if err = deleteSets(ctx, t.root, sets); err != nil {
+		return err
 	}
-	return err
+	t.logger.Info("released the locks of this machine's former mounts", "mount_count", len(isEnded))
+	for _, key := range keys {
+		_ = t.store.DeleteObject(ctx, key) // A read-only mount leaves it to the next one.
+	}
+	return storeError
 }
 
 // Release selects the mounts that have connected from one of Hosts, apart from those that run beside this process.

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/object"
 	"github.com/mulberry-render-works/rangefs/internal/mount/lockfile"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
 )
@@ -39,6 +40,7 @@ const (
 // Table is the [lockfile.Store] of one mount.
 type Table struct {
 	root     *client.FileSystem
+	store    object.Store
 	holderID uint64
 	mount    Mount
 	logger   *slog.Logger
@@ -69,8 +71,8 @@ type inodeLocks struct {
 }
 
 // New returns the table of a mount of root, which has the credentials of root and belongs to cluster. The caller must call Close.
-func New(cluster *client.Client, root *client.FileSystem, mount Mount, logger *slog.Logger) *Table {
-	t := &Table{root: root, holderID: cluster.ID(), mount: mount, logger: logger, inodes: map[uint64]*inodeLocks{}, waits: map[string][]byte{}}
+func New(cluster *client.Client, root *client.FileSystem, store object.Store, mount Mount, logger *slog.Logger) *Table {
+	t := &Table{root: root, store: store, holderID: cluster.ID(), mount: mount, logger: logger, inodes: map[uint64]*inodeLocks{}, waits: map[string][]byte{}}
 	t.lifetime, t.endLifetime = context.WithCancel(context.Background())
 	t.registration, t.idleTimer = t.addOwner(client.RootInode, 0), time.AfterFunc(idleTimeout, t.unregisterIfIdle)
 	return t

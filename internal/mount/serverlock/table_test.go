@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/client"
+	"github.com/mulberry-render-works/rangefs/contents/object"
 	"github.com/mulberry-render-works/rangefs/internal/mount/lockfile"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/inode"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
@@ -36,12 +37,13 @@ type fixture struct {
 	t      *testing.T
 	root   *client.FileSystem
 	number uint64
+	store  *object.Memory
 }
 
 func runWithFixture(t *testing.T, run func(*testing.T, *fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Cluster: testcluster.Start(t, testcluster.Config{ManagerCount: 1}), t: t}
+		f := &fixture{Cluster: testcluster.Start(t, testcluster.Config{ManagerCount: 1}), t: t, store: object.NewMemory()}
 		connection, _ := f.Dial(client.Config{Credentials: &client.Credentials{}})
 		var err error
 		f.root, err = connection.CreateFileSystem(t.Context(), "show", client.FileSystemOptions{OpenPartitions: 2})
@@ -62,7 +64,7 @@ func (f *fixture) startTable(mount Mount) *Table {
 	connection := f.DialFrom(mount.HostName, client.Config{Credentials: &client.Credentials{}, Timeout: 2 * time.Second})
 	root, err := connection.OpenFileSystem(f.t.Context(), "show")
 	require.NoError(f.t, err)
-	table := New(connection, root, mount, slog.New(slog.DiscardHandler))
+	table := New(connection, root, f.store, mount, slog.New(slog.DiscardHandler))
 	f.t.Cleanup(func() {
 		_ = table.Close(context.Background(), false) // It sends nothing.
 		time.Sleep(time.Second)
