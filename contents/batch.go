@@ -19,12 +19,8 @@ const (
 	writeOverhead = 64
 	// maxSmallBatches bounds the batches of an inode that the buffer space does not bound, and so the delay of a commit.
 	maxSmallBatches = 16
-	// maxSmallSpills bounds the objects of one append that other writers' need for space cuts short. A commit names at most
-	// inode.MaxChangedExtents objects.
+	// maxSmallSpills bounds the objects of one append that other writers' need for space cuts short while some space is about to return.
 	maxSmallSpills = 120
-	// maxReserveSpills replaces it if only unfinished appends hold the space of a partition. The other half of the objects has room
-	// for almost 4 GiB, so these spills split no append of one system call.
-	maxReserveSpills = inode.MaxChangedExtents / 2
 )
 
 type batchKind int
@@ -47,8 +43,8 @@ type segment struct {
 	data, base []byte
 	// writer is nil for a write-back.
 	writer *handle
-	// isMerged is for object.WriteMerged.
-	isMerged bool
+	// isMerged is for object.WriteMerged, and isAppended for object.WriteAppended.
+	isMerged, isAppended bool
 	// sources is for object.WriteCompacted, whose object has one segment.
 	sources extentList
 }
@@ -151,7 +147,7 @@ func (b *batch) addSegment(writer *handle, offset uint64, data, base []byte) {
 		return
 	}
 	first, last := b.findSegments(offset, end)
-	added := segment{offset: offset, writer: writer}
+	added := segment{offset: offset, writer: writer, isAppended: b.kind == kindAppend}
 	if first > 0 && first == last && b.segments[first-1].getEnd() == offset && b.segments[first-1].writer == writer {
 		previous := &b.segments[first-1]
 		if cap(previous.data)-len(previous.data) >= len(data) {

@@ -21,11 +21,15 @@ type Checkpoint struct {
 // ByteRange is the bytes from Start up to End.
 type ByteRange struct{ Start, End uint64 }
 
-// GetCheckpoint returns the current state. It sends no request.
+// GetCheckpoint returns the current state. It waits for no request, but counts as a read, since the cache may serve the first ones.
 func (f *File) GetCheckpoint() Checkpoint {
 	s := f.state
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if !s.hasRead {
+		s.hasRead = true
+		s.schedulePreload()
+	}
 	checkpoint := Checkpoint{view: s.view, ExternalChangeCount: s.externalChangeCount, lossCount: s.externalChangeCount - s.foundVersionCount}
 	for h := range s.handles {
 		checkpoint.HasEndedJob = checkpoint.HasEndedJob || h.jobEnd != nil

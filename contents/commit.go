@@ -23,7 +23,6 @@ const storageRetryDelay = time.Second
 var (
 	// errRepeat means that an attempt had no effect, and that the next one can succeed.
 	errRepeat         = errors.New("the commit must be planned again")
-	errOutcomeLost    = fmt.Errorf("the result of the commit has expired, and another client has changed the file: %w", syscall.EIO)
 	errTooManyExtents = fmt.Errorf("the file would exceed %d extents: %w", inode.MaxFileExtents, syscall.EFBIG)
 )
 
@@ -38,8 +37,6 @@ type commit struct {
 	// origins has those of its ranges, and dropped is nil unless it omits bytes.
 	origins extentList
 	dropped *supersededError
-	// unresolvedVersion is set once the result of an attempt has expired. It is the version before that attempt.
-	unresolvedVersion *uint64
 	// sources has the results of object.ReadSources, by object id.
 	sources map[uint64]extentList
 	contention
@@ -71,9 +68,17 @@ func (s *inodeState) runCommitter() {
 }
 
 func (c *commit) run() {
+	isRepetition := c.batch.requiresHole && time.Since(c.lastRefusal.refusedAt) < maxRepetitionDelay
+	if isRepetition {
+		c.contention = c.lastRefusal.contention
+	}
+	c.lastRefusal = refusal{}
 	err := errRepeat
 	for c.waitForRepetition(err) {
 		err = c.attempt()
+	}
+	if c.batch.requiresHole && errors.Is(err, syscall.EUCLEAN) {
+		c.recordRefusal(isRepetition)
 	}
 	if err == nil {
 		return
@@ -137,7 +142,7 @@ func (c *commit) attempt() error {
 	case err == nil:
 		c.applyResult(r, p, result)
 		return nil
-	case errors.Is(err, client.ErrSessionExpired) && len(p.change.Extents) > 0 || errors.Is(err, syscall.EUCLEAN) && c.unresolvedVersion != nil:
+	case errors.Is(err, client.ErrSessionExpired) && len(p.change.Extents) > 0:
 		return c.resolveOutcome(p)
 	case errors.Is(err, client.ErrUnknownOutcome):
 		c.mayBeReferenced = true
@@ -216,38 +221,4 @@ func (c *commit) applyResult(r request, p *plan, result client.FileInfo) {
 	}
 	c.fileSystem.counters.commits.Add(1)
 	c.finishBatch(p.partialError)
-}
-
-// resolveOutcome follows an attempt whose result the partition has discarded. It requires requestLock. The view stays until
-// the outcome is known, since it must not contain a batch of the queue.
-func (c *commit) resolveOutcome(p *plan) error {
-	c.mayBeReferenced = true
-	if c.unresolvedVersion == nil {
-		c.unresolvedVersion = new(p.view.getVersion())
-	}
-	lifetime, r := c.fileSystem.lifetime, c.beginRequest()
-	isOwn := func(extent client.Extent) bool {
-		return slices.ContainsFunc(p.change.Extents, func(own client.Extent) bool { return own.ObjectID == extent.ObjectID })
-	}
-	for start := uint64(0); ; {
-		page, err := c.metadata.ReadExtents(lifetime, c.number, start, 0)
-		switch {
-		case isTemporary(err) && clock.Sleep(lifetime, retryDelay) == nil:
-		case err != nil:
-			return err
-		case page.Info.Contents.Version == *c.unresolvedVersion:
-			return errRepeat
-		case !slices.ContainsFunc(page.Extents, isOwn) && page.HasMore:
-			start = page.Extents[len(page.Extents)-1].End()
-		default:
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.setView(r, c.view.withPage(start, page), page.Info.Contents.Version)
-			if c.batch.result, c.hasCommitted, err = page.Info, true, p.partialError; !slices.ContainsFunc(page.Extents, isOwn) {
-				err = errOutcomeLost
-			}
-			c.finishBatch(err)
-			return nil
-		}
-	}
 }

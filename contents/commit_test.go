@@ -166,13 +166,12 @@ func TestAppendAppliesOnceAfterAnOutage(t *testing.T) {
 		losesRequest, hasOtherWriter bool
 		outage                       time.Duration
 		expected                     string
-		expectedError                error
 	}{
 		"lost reply":                           {outage: 20 * time.Second, hasOtherWriter: true, expected: "a,b,c,"},
 		"lost request":                         {outage: 20 * time.Second, losesRequest: true, hasOtherWriter: true, expected: "a,c,b,"},
 		"expired session, applied":             {outage: sessionLifetime, hasOtherWriter: true, expected: "a,b,c,"},
 		"expired session, same version":        {outage: sessionLifetime, losesRequest: true, expected: "a,b,"},
-		"expired session, and another version": {outage: sessionLifetime, losesRequest: true, hasOtherWriter: true, expected: "a,c,", expectedError: syscall.EIO},
+		"expired session, and another version": {outage: sessionLifetime, losesRequest: true, hasOtherWriter: true, expected: "a,c,b,"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithCluster(t, func(t *testing.T, f *fixture) {
@@ -192,7 +191,7 @@ func TestAppendAppliesOnceAfterAnOutage(t *testing.T) {
 				require.NoError(t, f.observer.WriteFile(f.ctx, "/raises the watermark", nil, 0o644))
 				time.Sleep(test.outage)
 				f.reconnect(m)
-				require.ErrorIs(t, <-result, test.expectedError)
+				require.NoError(t, <-result)
 				require.Equal(t, test.expected, f.readCommitted())
 				require.Equal(t, test.expected, f.read(file, 0, 100))
 			})

@@ -73,6 +73,8 @@ type inodeState struct {
 	// committerDone is closed when the goroutine that commits queue ends. It is nil without one.
 	committerDone chan struct{}
 	compaction    compactionState
+	// lastRefusal belongs to the committer.
+	lastRefusal refusal
 }
 
 func newInodeState(fileSystem *FileSystem, number, generation uint64) *inodeState {

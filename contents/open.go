@@ -160,7 +160,7 @@ func (s *inodeState) setDeletedView(ctx context.Context, info client.FileInfo) e
 }
 
 // OpenFile opens a regular file as os.OpenFile does, and checks the permissions of the FileSystem's credentials. Only its
-// umask applies to permissions. It does not create the target of a dangling symbolic link, and fails with EEXIST instead.
+// umask applies to permissions.
 func (s *FileSystem) OpenFile(ctx context.Context, path string, flag int, permissions fs.FileMode) (*File, error) {
 	for {
 		info, isNew, err := s.findOrCreate(ctx, path, flag, permissions)
@@ -201,8 +201,11 @@ func (s *FileSystem) findOrCreate(ctx context.Context, path string, flag int, pe
 		if info, err = s.metadata.Mknod(ctx, path, node); flag&os.O_EXCL != 0 || !errors.Is(err, syscall.EEXIST) {
 			return info, true, err
 		}
-		if existing, statError := s.metadata.Lstat(ctx, path); statError == nil && existing.Mode()&fs.ModeSymlink != 0 {
-			return info, false, err
+		// The name may be a dangling symbolic link. Stat reports a cycle.
+		if target, err := s.metadata.Readlink(ctx, path); err == nil && strings.HasPrefix(target, "/") {
+			path = target
+		} else if err == nil {
+			path = path[:strings.LastIndex(path, "/")+1] + target
 		}
 	}
 }

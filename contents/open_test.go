@@ -23,6 +23,7 @@ func TestOpenChecksThePermissionsAndTheType(t *testing.T) {
 		}
 		require.NoError(t, getError(root.Mkdir(f.ctx, "/shared", 0o777)))
 		require.NoError(t, getError(root.Symlink(f.ctx, "absent", "/shared/link")))
+		require.NoError(t, getError(root.Symlink(f.ctx, "/absent", "/shared/refused")))
 		require.NoError(t, getError(root.Mknod(f.ctx, "/fifo", client.Node{Mode: syscall.S_IFIFO | 0o666})))
 		user := contents.New(root.WithCredentials(credentials), contents.Config{Store: f.store})
 		defer user.Close(f.ctx)
@@ -42,7 +43,10 @@ func TestOpenChecksThePermissionsAndTheType(t *testing.T) {
 			{"/absent", os.O_RDONLY | os.O_CREATE, syscall.EACCES},
 			{"/shared", os.O_RDONLY, syscall.EISDIR},
 			{"/shared/new/", os.O_RDWR | os.O_CREATE, syscall.EISDIR},
-			{"/shared/link", os.O_RDWR | os.O_CREATE, syscall.EEXIST},
+			{"/shared/link", os.O_RDWR | os.O_CREATE | os.O_EXCL, syscall.EEXIST},
+			{"/shared/link", os.O_RDWR | os.O_CREATE, nil},
+			{"/shared/absent", os.O_RDWR, nil},
+			{"/shared/refused", os.O_RDWR | os.O_CREATE, syscall.EACCES},
 			{"/fifo", os.O_RDONLY, syscall.EINVAL},
 		} {
 			require.ErrorIs(t, getError(user.OpenFile(f.ctx, test.path, test.flag, 0o644)), test.expected, "%+v", test)

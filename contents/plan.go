@@ -68,12 +68,11 @@ func (c *commit) planChange(ctx context.Context, current conditions) (*plan, err
 	if p.change.Attributes.Fields |= client.FieldOpenForWrite; b.kind == kindExtents && b.change.Kind == client.ExtentWrite {
 		return p, nil // The replacement of the version changes no byte.
 	}
-	p.change.ExpectedVersion, p.isConditional = cmp.Or(c.unresolvedVersion, new(v.getVersion())), true
+	p.change.ExpectedVersion, p.isConditional = new(v.getVersion()), true
 	if b.kind == kindExtents {
 		return p, nil
 	}
-	// While an attempt is unresolved, v may have its extents, and the change applies only to the version that was checked.
-	if b.requiresHole && c.unresolvedVersion == nil {
+	if b.requiresHole {
 		if err := c.requireHole(v, b.segments[0].offset, b.end); err != nil {
 			return nil, err
 		}
@@ -83,7 +82,7 @@ func (c *commit) planChange(ctx context.Context, current conditions) (*plan, err
 		err = c.restrictAbandonedWrites(p, current)
 	}
 	// The other plans depend on the whole version.
-	if err == nil && !current.isLocked && b.kind != kindMerge && c.unresolvedVersion == nil {
+	if err == nil && !current.isLocked && b.kind != kindMerge {
 		err = c.addTolerance(p, current.isContended)
 	}
 	return p, err
@@ -116,8 +115,7 @@ func (c *commit) planWrites(ctx context.Context, p *plan, current conditions) (e
 		p.change.Kind = client.ExtentAppend
 	}
 	if c.batch.kind == kindMerge {
-		// While an attempt is unresolved, the change applies only to the version of the earlier merge.
-		if err = c.checkTruncation(current); err == nil && c.unresolvedVersion == nil {
+		if err = c.checkTruncation(current); err == nil {
 			err = c.mergeSegments(current)
 		}
 		if err != nil {

@@ -133,6 +133,9 @@ func (s *inodeState) freeSpace(maxSpills int) bool {
 func (s *inodeState) spillRecord() {
 	b := s.record
 	if len(b.uploads) == inode.MaxChangedExtents-1 {
+		b.uploads = s.joinSpills(b.uploads)
+	}
+	if len(b.uploads) == inode.MaxChangedExtents-1 {
 		s.enqueueRecord()
 	} else if len(b.segments) > 0 {
 		b.uploads = append(b.uploads, s.startUpload(b.segments, s.view.info.Contents.UploadEpoch, b.reservedBytes))

@@ -103,18 +103,13 @@ func (s *inodeState) reserveSpace(ctx context.Context, count int64) error {
 	}
 	for hasSpace := space.tryAcquire(s.partitionID, count); !hasSpace; {
 		states := fileSystem.listInodes()
-		isReturning := freeSpace(states, maxSmallSpills)
+		freeSpace(states, maxSmallSpills)
 		// The space of another partition may not return, since that may be unavailable.
-		states = slices.DeleteFunc(states, func(other *inodeState) bool { return other.partitionID != s.partitionID })
-		if !isReturning || !freeSpace(states, 0) {
+		if !freeSpace(slices.DeleteFunc(slices.Clone(states), func(other *inodeState) bool { return other.partitionID != s.partitionID }), 0) {
 			if space.tryAcquire(s.partitionID, count) { // It has returned meanwhile.
 				break
 			}
-			if isReturning {
-				freeSpace(states, maxReserveSpills)
-			} else {
-				freeSpace(fileSystem.listInodes(), math.MaxInt)
-			}
+			freeSpace(states, math.MaxInt)
 		}
 		// A write that had its space before may start an append after that call, and no timer commits an unfinished append.
 		bounded, cancel := context.WithTimeout(ctx, fileSystem.config.CommitDelay)

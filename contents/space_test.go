@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -89,7 +90,10 @@ func appendBesideLostPartition(t *testing.T, partCount int) error {
 	time.Sleep(5 * time.Second)
 	for offset := int64(0); offset < 2*bound && lost.WriteAt(f.withTimeout(time.Second), part, offset) == nil; offset += partLength {
 	}
-	for range partCount {
+	var expected []byte
+	for index := range partCount {
+		part[0], part[1] = byte(index), byte(index>>8)
+		expected = append(expected, part...)
 		for _, log := range logs {
 			if err := log.AppendPart(f.withTimeout(time.Minute), part); err != nil {
 				require.ErrorIs(t, err, context.DeadlineExceeded)
@@ -100,7 +104,7 @@ func appendBesideLostPartition(t *testing.T, partCount int) error {
 	}
 	for _, log := range logs {
 		require.NoError(t, errors.Join(log.Append(f.ctx, nil), log.Sync(f.withTimeout(time.Minute))))
-		require.True(t, strings.Repeat(string(part), partCount) == f.read(log, 0, partCount*partLength+1))
+		require.True(t, string(expected) == f.read(log, 0, partCount*partLength+1))
 	}
 	require.EqualValues(t, logCount, m.Statistics().CommitCount, "each append takes one commit")
 	return nil
@@ -108,13 +112,21 @@ func appendBesideLostPartition(t *testing.T, partCount int) error {
 
 func TestLargeAppendsCompleteBesideALostPartition(t *testing.T) {
 	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { require.NoError(t, appendBesideLostPartition(t, 150)) })
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, appendBesideLostPartition(t, 600)) })
 }
 
-func TestKnownBugVeryLargeAppendsWaitForLostPartition(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		knownbug.ExpectFailure(t, "large-appends-wait-for-lost-partition", appendBesideLostPartition(t, 600))
+func TestAppendWithMoreSpillsThanExtentsIsWhole(t *testing.T) {
+	const partLength, partCount = 10_000, 2500
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m, text := f.addMachine(contents.Config{}), generateText(1, partLength*partCount)
+		log := f.open(m)
+		for part := range slices.Chunk([]byte(text), partLength) {
+			require.NoError(t, log.AppendPart(f.ctx, part))
+			log.Spill()
+		}
+		require.NoError(t, errors.Join(log.Append(f.ctx, nil), log.Sync(f.ctx)))
+		require.EqualValues(t, 1, m.Statistics().CommitCount)
+		require.True(t, text == f.readCommitted())
 	})
 }
 
@@ -130,6 +142,6 @@ func TestKnownBugWriteBackWaitsForLostPartition(t *testing.T) {
 		for offset := int64(0); offset < 2*bound && violation == nil; offset += length {
 			violation = file.WriteChanges(f.withTimeout(time.Minute), page, nil, offset)
 		}
-		knownbug.ExpectFailure(t, "write-back-of-lost-partition-blocks-mappings", violation)
+		knownbug.RequireFailure(t, "write-back-of-lost-partition-blocks-mappings", violation)
 	})
 }

@@ -19,6 +19,8 @@ const (
 	minTurn, maxTurn = 50 * time.Millisecond, 8 * time.Second
 	// A backoff lasts for up to backoffFactor times the time since the first conflict. Without maxBackoff, the oldest commit would starve.
 	backoffFactor, maxBackoff = 2, time.Second
+	// maxRepetitionDelay is the time after a refusal within which a TryWriteAt counts as its repetition.
+	maxRepetitionDelay = time.Second
 )
 
 // contention is what a commit has met of other clients.
@@ -55,8 +57,8 @@ func (c *commit) negotiateTurn(ctx context.Context, version uint64) error {
 		return nil
 	}
 	// A longer turn replaces a shorter one. So a commit that is slow, or has waited for long, need not find the file without one.
-	own, other := min(max(minTurn, attemptsPerTurn*c.attemptDuration, time.Since(c.firstConflictAt)), maxTurn), inode.GetTurnDuration(version)
-	if c.mayRequestTurn && !c.lacksTurns && own > other && c.unresolvedVersion == nil {
+	own, other := c.getTurnDuration(), inode.GetTurnDuration(version)
+	if c.mayRequestTurn && !c.lacksTurns && own > other {
 		c.mayRequestTurn = false
 		c.requestTurn(ctx, own)
 		return errRepeat
@@ -72,6 +74,25 @@ func (c *commit) negotiateTurn(ctx context.Context, version uint64) error {
 	}
 	c.passedTurn = version
 	return errRepeat
+}
+
+func (c *contention) getTurnDuration() time.Duration {
+	return min(max(minTurn, attemptsPerTurn*c.attemptDuration, time.Since(c.firstConflictAt)), maxTurn)
+}
+
+// refusal is the contention of a TryWriteAt that has failed with EUCLEAN. Its caller may repeat it at the new end of the file.
+type refusal struct {
+	contention
+	refusedAt time.Time
+}
+
+// recordRefusal requests a turn for the next repetition if the commit was one, since each could find another client's append.
+func (c *commit) recordRefusal(isRepetition bool) {
+	if c.recordConflict(); isRepetition && !c.lacksTurns {
+		c.mayRequestTurn = false
+		c.requestTurn(c.fileSystem.lifetime, c.getTurnDuration())
+	}
+	c.lastRefusal = refusal{c.contention, time.Now()}
 }
 
 // waitForBackoff refreshes the view after a random delay of up to limit, which grows with the time since the first conflict. So the

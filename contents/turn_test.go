@@ -1,9 +1,11 @@
 package contents_test
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -62,7 +64,7 @@ func TestKnownBugRequestsOfALongBurstGrowWithTheSquareOfWriters(t *testing.T) {
 		if small, large := f.countRequestsPerWriter(smallCount, linkDelay), f.countRequestsPerWriter(largeCount, linkDelay); large > 2*small {
 			violation = fmt.Errorf("each of %d writers sends %.0f requests, and each of %d sends %.0f", smallCount, small, largeCount, large)
 		}
-		knownbug.ExpectFailure(t, "many-writers-take-quadratic-time", violation)
+		knownbug.RequireFailure(t, "many-writers-take-quadratic-time", violation)
 	})
 }
 
@@ -75,5 +77,38 @@ func TestKnownBugWritersOfOneRangeCommitOneAtATime(t *testing.T) {
 			violation = fmt.Errorf("%d writers take %d round trips", writerCount, duration/(2*shortLinkDelay))
 		}
 		knownbug.RequireFailure(t, "many-writers-take-quadratic-time", violation)
+	})
+}
+
+// The mount serves an invisible caller's RWF_APPEND like this.
+func TestRepeatedWriteAtTheEndSucceedsBesideAppends(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m, other := f.addMachine(contents.Config{}), f.open(f.observer)
+		file := f.open(m)
+		for _, server := range f.Servers() {
+			f.Network.SetLinkDelay(m.host, server.Name, 10*shortLinkDelay, 10*shortLinkDelay)
+		}
+		var isStopped atomic.Bool
+		var appender sync.WaitGroup
+		appendCount := 0
+		appender.Go(func() {
+			for ; !isStopped.Load(); appendCount++ {
+				assert.NoError(t, errors.Join(other.Append(f.ctx, []byte("b")), other.Sync(f.ctx)))
+				time.Sleep(20 * time.Millisecond)
+			}
+		})
+		var err error
+		for range 5 {
+			offset := file.Info().Size()
+			if err = errors.Join(file.Refresh(f.ctx), file.TryWriteAt(f.ctx, []byte("A"), offset)); !errors.Is(err, syscall.EUCLEAN) {
+				break
+			}
+		}
+		isStopped.Store(true)
+		appender.Wait()
+		require.NoError(t, err)
+		text := f.readCommitted()
+		require.Len(t, text, appendCount+1)
+		require.Contains(t, text, "A")
 	})
 }

@@ -22,8 +22,10 @@ var errStorageOutage = fmt.Errorf("%w", syscall.EIO)
 // upload stores sorted segments as one object. It fails only with an error that is object.IsFinal, or after cancel.
 type upload struct {
 	// epoch was read before the object was created. A sweep may delete the object once the partition has another.
-	epoch  uint64
-	cancel context.CancelFunc
+	epoch uint64
+	// start and end are those of segments.
+	start, end uint64
+	cancel     context.CancelFunc
 	// done is closed once the other fields are final.
 	done chan struct{}
 	// segments is nil if the object has the only copy.
@@ -40,7 +42,7 @@ func (s *inodeState) startUpload(segments []segment, epoch uint64, freedBytes in
 // launchUpload is startUpload. isSpilled says that the object will have the only copy of segments.
 func (s *inodeState) launchUpload(segments []segment, epoch uint64, freedBytes int64, isSpilled bool) *upload {
 	ctx, cancel := context.WithCancel(s.fileSystem.lifetime)
-	u := &upload{epoch: epoch, cancel: cancel, done: make(chan struct{}), segments: segments}
+	u := &upload{epoch: epoch, cancel: cancel, done: make(chan struct{}), segments: segments, start: segments[0].offset, end: segments[len(segments)-1].getEnd()}
 	go func() {
 		defer close(u.done)
 		defer cancel()
@@ -60,6 +62,8 @@ func (s *inodeState) writeObject(ctx context.Context, segments []segment, isSpil
 		write = object.WriteMerged
 	} else if isSpilled {
 		write = object.WriteSpilled
+	} else if segments[0].isAppended {
+		write = object.WriteAppended
 	}
 	for index, part := range segments {
 		if len(extents) == 0 || extents[len(extents)-1].End() != part.offset {
@@ -147,12 +151,8 @@ func (s *inodeState) waitForUploads(ctx context.Context, uploads []*upload, epoc
 		}
 		segments := u.segments
 		if segments == nil {
-			segments = []segment{{offset: u.extents[0].Offset, data: make([]byte, u.extents[0].Length)}}
-			err := object.Repeat(ctx, func(err error) bool { return !isOutage(err) }, func(ctx context.Context) error {
-				return s.readExtents(ctx, u.extents, segments[0].data, segments[0].offset)
-			})
-			if err != nil {
-				return nil, convertStorageError(err)
+			if segments, err = s.readSpills(ctx, u); err != nil {
+				return nil, err
 			}
 		}
 		s.discardUploads(uploads[index : index+1])
@@ -163,6 +163,59 @@ func (s *inodeState) waitForUploads(ctx context.Context, uploads []*upload, epoc
 		uploads[index].segments = u.segments
 	}
 	return extents, nil
+}
+
+// readSpills waits for consecutive uploads of one append, and returns their bytes as one segment.
+func (s *inodeState) readSpills(ctx context.Context, spills ...*upload) ([]segment, error) {
+	var extents extentList
+	for _, u := range spills {
+		if err := waitForSignal(ctx, u.done); err != nil {
+			return nil, err
+		} else if u.err != nil {
+			return nil, u.err
+		}
+		extents = append(extents, u.extents...)
+	}
+	joined := segment{offset: spills[0].start, data: make([]byte, getSpan(extents))}
+	err := object.Repeat(ctx, func(err error) bool { return !isOutage(err) }, func(ctx context.Context) error {
+		return s.readExtents(ctx, extents, joined.data, joined.offset)
+	})
+	if err != nil {
+		return nil, convertStorageError(err)
+	}
+	return []segment{joined}, nil
+}
+
+// joinSpills replaces each run of spills that fits into objectLength by one upload. Those run one at a time, since their
+// bytes take no buffer space. It requires mutex.
+func (s *inodeState) joinSpills(spills []*upload) (joined []*upload) {
+	var previousDone <-chan struct{}
+	for len(spills) > 0 {
+		count := 1
+		for count < len(spills) && spills[count].end-spills[0].start <= objectLength {
+			count++
+		}
+		run, u, ready := spills[:count], spills[0], previousDone
+		if spills = spills[count:]; count > 1 {
+			ctx, cancel := context.WithCancel(s.fileSystem.lifetime)
+			u = &upload{epoch: s.view.info.Contents.UploadEpoch, start: run[0].start, end: run[count-1].end, cancel: cancel, done: make(chan struct{})}
+			previousDone = u.done
+			go func() {
+				defer close(u.done)
+				defer cancel()
+				defer s.discardUploads(run)
+				var segments []segment
+				if u.err = waitForSignal(ctx, ready); u.err == nil {
+					segments, u.err = s.readSpills(ctx, run...)
+				}
+				if u.err == nil {
+					u.extents, u.err = s.writeObject(ctx, segments, true)
+				}
+			}()
+		}
+		joined = append(joined, u)
+	}
+	return joined
 }
 
 // discardUploads ends uploads that no change has named or will, and deletes their objects in the background. A sweep deletes

@@ -42,7 +42,7 @@ func (f *File) Append(ctx context.Context, data []byte) error {
 }
 
 // AppendPart starts or continues an append that the next Append or EndAppend ends. Until then no call commits or reads it. An
-// inode has at most one such append, and one of more than 7 GiB can be split.
+// inode has at most one such append, and one of more than 4 GiB can be split.
 func (f *File) AppendPart(ctx context.Context, data []byte) error {
 	return f.write(ctx, write{kind: kindAppend, data: data, hasNextPart: true})
 }

@@ -27,11 +27,16 @@ const (
 	// MaxLength bounds the data of one object, in bytes.
 	MaxLength = inode.MaxObjectLength
 
-	mergedBit       = 1
 	checksumSize    = 4
 	storedBlockSize = BlockSize + checksumSize
 	// blocksPerRead lets one request to the store serve any read of 1 MiB.
 	blocksPerRead = 1<<20/BlockSize + 1
+)
+
+// The low bits of an id tell how its object was written. The other ids of 65ef5a25 are random.
+const (
+	mergedBit, plainBit                = 1, 2
+	tagMask, appendedTag, compactedTag = 0xffff, 0xa9e4, 0xc0a8
 )
 
 // ErrDamaged means that an object is too short or has a wrong checksum.
@@ -58,10 +63,16 @@ func beginChecksum(number, id, blockIndex uint64) uint32 {
 // Write durably stores the concatenation of parts as a new object of the inode number, and returns its random id. The length
 // must be from 1 to [MaxLength]. After an error the caller may call it again, which draws another id.
 func Write(ctx context.Context, store Store, number uint64, parts ...[]byte) (id uint64, err error) {
-	return write(ctx, store, number, drawPlainID(), parts)
+	return write(ctx, store, number, drawID()&^mergedBit|plainBit, parts)
 }
 
-func drawPlainID() uint64 { return max(drawID()&^mergedBit, 2*mergedBit) }
+// WriteAppended is [Write] for bytes that are committed only at the end of a file.
+func WriteAppended(ctx context.Context, store Store, number uint64, parts ...[]byte) (id uint64, err error) {
+	return write(ctx, store, number, drawID()&^tagMask|appendedTag, parts)
+}
+
+// IsAppended reports whether id is a result of [WriteAppended] or [WriteSpilled].
+func IsAppended(id uint64) bool { return id&tagMask == appendedTag || IsSpilled(id) }
 
 // WriteMerged is [Write] for stored bytes into which a writer has merged only those that it has changed.
 func WriteMerged(ctx context.Context, store Store, number uint64, parts ...[]byte) (id uint64, err error) {

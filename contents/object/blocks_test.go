@@ -141,6 +141,10 @@ func TestOnlyACompactedObjectHasSources(t *testing.T) {
 	actual, err = ReadSources(t.Context(), store, number, extent)
 	require.NoError(t, err)
 	require.Nil(t, actual)
+
+	actual, err = ReadSources(t.Context(), NewMemory(), number, extent)
+	require.NoError(t, err, "the id shows that no read is needed")
+	require.Nil(t, actual)
 }
 
 func FuzzDecodeSources(f *testing.F) {

@@ -27,7 +27,7 @@ func GetTrailerSize(sources []inode.Extent) uint64 {
 
 // WriteCompacted is [Write] for a copy of the bytes of sources, which are sorted, and of the holes between them.
 func WriteCompacted(ctx context.Context, store Store, number uint64, sources []inode.Extent, data []byte) (id uint64, err error) {
-	id = drawPlainID()
+	id = drawID()&^tagMask | compactedTag
 	trailer, err := binary.Append(nil, binary.LittleEndian, sources)
 	if err != nil {
 		return id, err
@@ -36,9 +36,9 @@ func WriteCompacted(ctx context.Context, store Store, number uint64, sources []i
 	return write(ctx, store, number, id, [][]byte{data, trailer})
 }
 
-// ReadSources returns the sources of the object of extent, or nil unless [WriteCompacted] has stored that. It fails as [Read] does.
+// ReadSources returns the sources of the object of extent, or nil without a read unless [WriteCompacted] has drawn its id. It fails as [Read] does.
 func ReadSources(ctx context.Context, store Store, number uint64, extent inode.Extent) ([]inode.Extent, error) {
-	if extent.ObjectID == 0 || extent.ObjectLength <= footerSize {
+	if extent.ObjectID&tagMask != compactedTag || extent.ObjectLength <= footerSize {
 		return nil, nil
 	}
 	suffix := make([]byte, min(extent.ObjectLength, MaxTrailerSize))

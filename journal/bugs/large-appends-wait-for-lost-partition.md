@@ -14,12 +14,9 @@ The appends share a [reserve](../mount-shared-budgets.md#the-write-buffer) of 12
 
 ## Fix
 
-If no space of the waiter's own partition is about to return, the appends of that partition spill up to 512 objects. Without that bound, a partition that is only slow could make an append exceed the 1,024 objects of one commit, which splits it.
-
-## Still open
-
-Appends that need more than 512 objects wait as before. The objects shrink as more appends share the reserve: by calculation, six reach that count at about 1 GiB each.
+If no space of the waiter's own partition is about to return, the appends spill. At first they stopped at 512 objects, since one that exceeds the 1,024 objects of a commit is split. So six appends of about 1 GiB still waited.
+Now an append that reaches the limit reads its small objects back and joins them, one run of up to 8 MiB at a time. That uploads those bytes twice, and the second bound is deleted.
 
 ## Test
 
-`TestLargeAppendsCompleteBesideALostPartition` and `TestKnownBugVeryLargeAppendsWaitForLostPartition` in `contents`.
+`TestLargeAppendsCompleteBesideALostPartition` and `TestAppendWithMoreSpillsThanExtentsIsWhole` in `contents`.

@@ -15,7 +15,8 @@ Once the write buffer is full, each write-back waits for space, and holds one of
 ## Attempt
 
 The limit for read-ahead does not carry over: the kernel never repeats a failed write-back, so the stores would be lost. The reserve of the buffer keeps `write` going for other partitions, but frees no request.
-A fix needs the changed bytes and their bases outside memory, as the clean copies of pages are. That was not built.
+A fix needs the changed bytes and their bases outside memory, as the clean copies of pages are. That was not built. Spilling the queued batches to the storage, as an append does, would free all but the first
+of each file, which its commit is using. So a job with some dozens of mapped files would block the mount as before.
 
 ## Test
 
