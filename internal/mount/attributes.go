@@ -99,7 +99,7 @@ func (f *fileSystem) fetchAttributesFrom(ctx context.Context, source *client.Fil
 		f.contents.Observe(info)
 	}
 	// The system call of such an append may have returned.
-	if split := file.splitAppend.Load(); split != nil && split.remainingLength == 0 {
+	if split := file.splitAppend.Load(); split != nil {
 		attributes.Size = max(attributes.Size, split.writer.Info().Attributes.Size)
 	}
 	file.lastAttributes.Store(&attributes)

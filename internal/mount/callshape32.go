@@ -10,6 +10,9 @@ import (
 
 const i386Writev, i386Pread64, i386Pwritev = 146, 180, 334
 
+// i386LargeFile is O_LARGEFILE, which the kernel sets for each open(2) of a 64-bit program.
+const i386LargeFile = 0x8000
+
 // i386Numbers maps system calls of i386 to those of amd64. It omits the calls with vectors, whose layout differs.
 var i386Numbers = map[int]int{
 	3: unix.SYS_READ, 4: unix.SYS_WRITE, i386Pread64: unix.SYS_PREAD64, 181: unix.SYS_PWRITE64,

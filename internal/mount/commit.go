@@ -21,8 +21,8 @@ type writer struct {
 	// lostWrite is the first failure of a write that had been acknowledged. It stays, since the close(2) that receives it
 	// first may be that of a child process.
 	lostWrite atomic.Pointer[error]
-	// hasUnreportedWrite makes the next write fail with errWriteUncommitted.
-	hasUnreportedWrite atomic.Bool
+	// hadUnknownAppend prevents a copiedAppend, since a later request of that system call would pass for the first of another.
+	hadUnknownAppend atomic.Bool
 	// isFlushed is set once a descriptor of the handle was closed. Only mappings may then keep it open.
 	isFlushed atomic.Bool
 	// job is nil unless the handle can be mapped for writing.
@@ -145,7 +145,7 @@ func (f *fileSystem) openWriter(ctx context.Context, file *openFile, options con
 func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	return f.serve(interrupt, &in.InHeader, func(c call) (err error) {
 		file, owner := f.files.find(in.NodeId), lockOwner{id: in.LockOwner}
-		if split := file.splitAppend.Load(); split != nil && split.owner == in.LockOwner && !f.isContinuing(c, split) {
+		if split := file.splitAppend.Load(); split != nil && split.owner == in.LockOwner {
 			file.endSplitAppend(split)
 		}
 		if w, found := f.writers.get(in.Fh); found {

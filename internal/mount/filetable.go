@@ -56,8 +56,9 @@ type openFile struct {
 	failedWrite atomic.Pointer[failedWrite]
 	// hasCapabilityProbe is cleared by a WRITE, a FALLOCATE or a SETATTR.
 	hasCapabilityProbe atomic.Bool
-	// splitAppend changes under the lock.
+	// splitAppend changes under the lock, and copiedAppend under the kernel's lock of the inode.
 	splitAppend    atomic.Pointer[splitAppend]
+	copiedAppend   atomic.Pointer[copiedAppend]
 	pendingUnlocks unlockQueue
 	lockGuard      lockGuard
 	// flushedWriterCount counts the handles with writer.isFlushed.

@@ -64,7 +64,7 @@ type job struct {
 
 // addProcess adds the caller of c, and removes the processes that have ended. It does nothing if j is nil.
 func (j *job) addProcess(c call) {
-	if j == nil {
+	if j == nil || int(c.caller.processID) == os.Getpid() { // copyAppend can fault in a page.
 		return
 	}
 	j.mutex.Lock()

@@ -142,6 +142,24 @@ func (k *kernelSizes) recordWrite(end uint64) {
 	k.current, k.upperBound = max(k.current, end), max(k.upperBound, end)
 }
 
+// raiseFormerSizes precedes recordWrite for a write that is no append, and may be followed by one. The kernel's size would otherwise
+// be end or current, and the next sequential write would pass for an append.
+func (f *fileSystem) raiseFormerSizes(c call, file *openFile, end uint64) {
+	k, start := &file.kernelSizes, time.Now()
+	size := k.getCurrent()
+	if end >= size || k.getLowerBound() >= end {
+		return
+	}
+	if file.hasPaddingBelow(size) {
+		f.waitForPaddedReads(c, file, false)
+	}
+	// If the kernel has such a size, this write extends the file, and so holds the lock that an append needs for its offset.
+	f.raiseSizeBesideRead(c.nodeID, size)
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	maps.DeleteFunc(k.replacedAt, func(former uint64, replacedAt time.Time) bool { return former < end && replacedAt.Before(start) })
+}
+
 // confirmSize is recordReply for a size that the next write is sure to see.
 func (k *kernelSizes) confirmSize(size uint64) {
 	k.mutex.Lock()

@@ -214,9 +214,7 @@ func (f *fileSystem) attemptLock(interrupt <-chan struct{}, in *fuse.LkIn, isBlo
 		if request.Typ != syscall.F_WRLCK && file.hasCachedPages.Load() && f.locks.hasLock(file.number, isOwnWriteLock) {
 			f.loop.invalidateInode(c.nodeID, true) // The kernel writes the pages of shared mappings.
 		}
-		if split := file.splitAppend.Load(); split != nil && !f.isContinuing(c, split) {
-			file.endSplitAppend(split)
-		}
+		file.endSplitAppend(file.splitAppend.Load())
 		if request.Typ == syscall.F_UNLCK && f.contents != nil {
 			return f.clearLock(c.ctx, file, request)
 		}

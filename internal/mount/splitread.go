@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/contents"
 )
@@ -46,7 +47,7 @@ func (f *fileSystem) readPart(c call, file *openFile, in *fuse.ReadIn, buffer []
 	}
 	split := file.takeSplitRead(c.threadID)
 	if split == nil || split.systemCall != current || split.handle != in.Fh || split.offset != in.Offset {
-		length := current.readLength(c.threadID)
+		length := getTransferLength(current.readBuffers(c.threadID))
 		if length <= uint64(in.Size) {
 			return nil, false, nil
 		}
@@ -94,9 +95,9 @@ func (file *openFile) takeSplitRead(threadID uint32) (split *splitRead) {
 	return split
 }
 
-// readLength returns the byte count of a system call of the read(2) family, which the kernel limits to MAX_RW_COUNT.
-func (s *systemCall) readLength(threadID uint32) (length uint64) {
-	for _, buffer := range s.readBuffers(threadID) {
+// getTransferLength returns the byte count of a system call with buffers, which the kernel limits to MAX_RW_COUNT.
+func getTransferLength(buffers []unix.RemoteIovec) (length uint64) {
+	for _, buffer := range buffers {
 		length += min(uint64(buffer.Len), math.MaxInt32)
 	}
 	return min(length, math.MaxInt32&^(pageSize-1))

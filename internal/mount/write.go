@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
 
 	"github.com/mulberry-render-works/rangefs/contents"
 )
@@ -18,8 +19,9 @@ var errWriteUncommitted = errors.New("a write is buffered, but its commit has ti
 func isDirectWrite(in *fuse.WriteIn) bool { return in.WriteFlags&fuse.WRITE_LOCKOWNER != 0 }
 
 // Write implements fuse.RawFileSystem.
-func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
-	return uint32(len(data)), f.serve(interrupt, &in.InHeader, func(c call) error {
+func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []byte) (count uint32, status fuse.Status) {
+	count = in.Size
+	status = f.serve(interrupt, &in.InHeader, func(c call) error {
 		w, found := f.writers.get(in.Fh)
 		if !found {
 			return f.refuseContents()
@@ -32,15 +34,25 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		f.loop.attributeChanges.recordWrite(c.nodeID)
 		f.recordInodeLock(c.nodeID)
 		defer file.permissions.waitForRefresh(c)
-		if w.hasUnreportedWrite.Swap(false) {
-			return errWriteUncommitted
-		}
 		current, _ := c.readSystemCall()
 		kind, isKnown := file.classifyWrite(in, current)
 		if isDirectWrite(in) { // A cached write has locked its pages, for which lowerKernelSize may wait.
 			file.refresh.waitForWriteGate()
 		}
-		err := f.applyWrite(c, w, in, data, kind, current)
+		if kind == writeAtOffset && !isKnown {
+			f.raiseFormerSizes(c, file, in.Offset+uint64(count))
+		}
+		var copied *copiedAppend
+		if kind == writeAppend {
+			copied = file.advanceCopiedAppend(in, current)
+		}
+		var err error
+		if copied != nil && in.Offset < copied.copiedEnd {
+			count = uint32(min(uint64(count), copied.copiedEnd-in.Offset))
+			file.kernelSizes.recordWrite(in.Offset + uint64(count))
+		} else {
+			err = f.applyWrite(c, w, in, data, kind, current, copied)
+		}
 		var failed *failedWrite
 		if err != nil && !isKnown {
 			failed = &failedWrite{in.Fh, file.kernelSizes.getLowerBound()}
@@ -55,27 +67,51 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		}
 		return err
 	})
+	return count, status
 }
 
-func (f *fileSystem) applyWrite(c call, w *writer, in *fuse.WriteIn, data []byte, kind writeKind, current systemCall) error {
+// applyWrite takes the result of advanceCopiedAppend in continued.
+func (f *fileSystem) applyWrite(c call, w *writer, in *fuse.WriteIn, data []byte, kind writeKind, current systemCall, continued *copiedAppend) error {
 	file, previous := w.file, w.file.splitAppend.Load()
-	var next *splitAppend
-	if kind == writeAppend {
-		next = findNextPart(in, current, previous)
+	// The kernel sends an FSYNC only after a cached write. O_SYNC includes O_DSYNC.
+	isSynchronous := in.Flags&syscall.O_DSYNC != 0 && isDirectWrite(in)
+	if lost := w.lostWrite.Load(); lost != nil && in.Flags&syscall.O_DSYNC != 0 {
+		return *lost // It would fail after its commit.
 	}
+	var buffers []unix.RemoteIovec
+	var length uint64
+	if kind == writeAppend && continued == nil {
+		if buffers, length = current.readAppendBuffers(in); length == 0 {
+			w.hadUnknownAppend.Store(true)
+		}
+	}
+	var copied *copiedAppend
+	if end := in.Offset + uint64(in.Size); length > uint64(in.Size) && !w.hadUnknownAppend.Load() {
+		copied = &copiedAppend{systemCall: current, threadID: in.Pid, handle: in.Fh, offset: end, copiedEnd: end, end: in.Offset + length}
+	}
+	isCopied := copied != nil && isDirectWrite(in) // A cached write has locked a page, which may be among its buffers.
+	isLast := length == uint64(in.Size) || continued != nil && continued.offset == continued.end || !mayHaveNextPart(in)
 	ctx, cancel := f.applyTimeout(c.ctx)
 	defer cancel()
 	err := f.changeContents(ctx, c, w, func(target *contents.File) (err error) {
 		if kind != writeAppend || previous != nil && !previous.isContinuedBy(w, in, current) {
 			file.endSplitAppend(previous)
 		}
-		switch kind {
-		case writeAmbiguous:
+		switch {
+		case kind == writeAmbiguous:
 			err = f.writeAtKernelSize(ctx, c, w, target, data, in.Offset)
-		case writeAtOffset:
+		case kind == writeAtOffset:
 			err = target.WriteAt(ctx, data, int64(in.Offset))
+		case isCopied:
+			file.endSplitAppend(previous)
+			err = target.AppendPart(ctx, data)
+		case !isLast:
+			if err = f.appendPart(ctx, w, target, in, data, current); err != nil {
+				file.endSplitAppend(file.splitAppend.Load())
+			}
 		default:
-			err = f.appendPart(ctx, w, target, data, next)
+			err = target.Append(ctx, data)
+			file.endSplitAppend(previous)
 		}
 		if err == nil {
 			file.kernelSizes.recordWrite(in.Offset + uint64(len(data)))
@@ -85,15 +121,18 @@ func (f *fileSystem) applyWrite(c call, w *writer, in *fuse.WriteIn, data []byte
 		}
 		return err
 	})
-	// The kernel sends no FSYNC after a direct write. O_SYNC includes O_DSYNC.
-	if err != nil || in.Flags&syscall.O_DSYNC == 0 || next != nil && next.remainingLength > 0 {
-		return err
+	if err == nil && isCopied {
+		_, rest := splitBuffers(buffers, len(data))
+		f.copyAppend(c, w, copied, rest)
 	}
-	file.endSplitAppend(file.splitAppend.Load())
-	if err = f.commitWriter(c.ctx, w, w.Sync); isTemporaryError(err) {
-		// After a first part, the kernel returns its count instead of this error.
-		w.hasUnreportedWrite.Store(previous != nil)
-		return errWriteUncommitted // A program would repeat the write after ETIMEDOUT or EINTR.
+	if err == nil && isSynchronous {
+		file.endSplitAppend(file.splitAppend.Load())
+		if err = f.commitWriter(c.ctx, w, w.Sync); isTemporaryError(err) {
+			return errWriteUncommitted // A program would repeat the write after ETIMEDOUT or EINTR.
+		}
+	}
+	if err == nil && copied != nil {
+		file.copiedAppend.Store(copied)
 	}
 	return err
 }

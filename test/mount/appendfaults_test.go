@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"slices"
@@ -120,4 +121,83 @@ func TestInvisibleVectorAppendIsWhole(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, vectorCount*recordCount, bytes.Count(data, []byte("a")))
 	require.Equal(t, recordCount, bytes.Count(data, bytes.Repeat([]byte("a"), vectorCount)))
+}
+
+func TestShortenedSynchronousAppendIsCommitted(t *testing.T) {
+	if runInChildProcess(t) {
+		return
+	}
+	const mebibyte = 1 << 20
+	f := startSerialFixture(t)
+	m, other := f.mount(), f.mount()
+	for _, length := range []int{4096, mebibyte, 2 * mebibyte, 2*mebibyte + 4096} {
+		for _, cause := range []string{"limit", "fault"} {
+			name := fmt.Sprint(cause, length)
+			log := openFile(t, m.Path(name), os.O_CREATE|os.O_RDWR|os.O_APPEND|os.O_SYNC)
+			record, err := unix.Mmap(-1, 0, 3*mebibyte, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+			require.NoError(t, err)
+			expected := string(fillRandomly(record)[:length])
+			limit := unix.Rlimit{Cur: uint64(length), Max: unix.RLIM_INFINITY}
+			if cause == "limit" {
+				require.NoError(t, unix.Setrlimit(unix.RLIMIT_FSIZE, &limit))
+			} else {
+				require.NoError(t, unix.Mprotect(record[length:], unix.PROT_NONE))
+			}
+			count, err := unix.Write(int(log.Fd()), record)
+			limit.Cur = limit.Max
+			require.NoError(t, errors.Join(err, unix.Setrlimit(unix.RLIMIT_FSIZE, &limit)))
+			require.Equal(t, length, count, name)
+			require.EqualValues(t, length, getStatus(t, other.Path(name)).Size, name)
+			if cause == "fault" { // The same call must not pass for a further part of the former.
+				count, err = unix.Write(int(log.Fd()), record)
+				require.NoError(t, err)
+				require.Equal(t, length, count, name)
+				expected += expected
+			}
+			requireBytes(t, []byte(expected), other.Path(name))
+			require.NoError(t, unix.Munmap(record))
+		}
+	}
+}
+
+// requireBytes is requireText without a diff.
+func requireBytes(t *testing.T, expected []byte, path string) {
+	t.Helper()
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual), "%s has %d bytes that differ from the %d expected ones", path, len(actual), len(expected))
+}
+
+func fillRandomly(data []byte) []byte {
+	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
+	return data
+}
+
+func TestLargeVectorAppendKeepsItsBytes(t *testing.T) {
+	f, data := startFixture(t), fillRandomly(make([]byte, 3_000_000))
+	log := openFile(t, f.mount().Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+	var expected []byte
+	for _, vectorLength := range []int{3, 3000, 1 << 20, len(data), len(data)} {
+		vectors := slices.Collect(slices.Chunk(data[:min(len(data), 1000*vectorLength)], vectorLength))
+		count, err := unix.Writev(int(log.Fd()), slices.Insert(vectors, 1, nil))
+		require.NoError(t, err)
+		require.Equal(t, min(len(data), 1000*vectorLength), count)
+		expected = append(expected, data[:count]...)
+	}
+	// The mount's copy of this buffer faults in its own pages.
+	require.NoError(t, getError(log.Write(mapFile(t, openFile(t, log.Name(), os.O_RDWR), len(data)))))
+	requireBytes(t, append(expected, expected[:len(data)]...), log.Name())
+}
+
+func TestRefusedSynchronousAppendHasNoEffect(t *testing.T) {
+	f := startFixture(t)
+	m := f.mount()
+	require.NoError(t, os.Mkdir(m.Path("shot"), 0o755))
+	f.RequireSuccess("quota", "set", fileSystemName+":/shot", "--bytes", "2560KiB")
+	log := openFile(t, m.Path("shot/log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND|os.O_SYNC)
+	for _, length := range []int{3 << 20, 1} {
+		_, err := unix.Write(int(log.Fd()), make([]byte, length))
+		require.ErrorIs(t, err, unix.EDQUOT)
+		require.Zero(t, getOpenStatus(t, log).Size)
+	}
 }

@@ -17,7 +17,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/test/harness"
 )
 
@@ -82,19 +81,24 @@ func TestInvisibleAppendKeepsZerosOfOtherAppend(t *testing.T) {
 	requireText(t, "\x00\x00ab", otherPath)
 }
 
-func TestKnownBugInvisibleAppendStarvesBesideAppends(t *testing.T) {
+func TestInvisibleOverwriteBelowTheEndIsNoAppend(t *testing.T) {
+	const size, start = 4 << 20, 8192
 	skipUnlessRoot(t)
 	f := startFixture(t)
-	file, otherPath := openFile(t, f.mountInPIDNamespace().Path("log"), os.O_CREATE|os.O_WRONLY), f.mount().Path("log")
-	var violation error
-	for range 5 {
-		require.NoError(t, writeDurably(otherPath, os.O_APPEND, "a"))
-		if _, violation = unix.Pwritev2(int(file.Fd()), [][]byte{[]byte("b")}, -1, unix.RWF_APPEND); violation == nil {
-			break
+	m, other := f.mountInPIDNamespace(), f.mount()
+	for _, length := range []int{4096, 3 << 19} {
+		name := fmt.Sprint(length)
+		file, expected := openFile(t, m.Path(name), os.O_CREATE|os.O_RDWR), bytes.Repeat([]byte("o"), size)
+		require.NoError(t, writeDurably(other.Path(name), 0, string(expected)))
+		getOpenStatus(t, file)
+		for offset := start; offset < start+2*length; offset += length {
+			count, err := unix.Pwrite(int(file.Fd()), fillRandomly(expected[offset:][:length]), int64(offset))
+			require.NoError(t, err)
+			require.Equal(t, length, count)
 		}
-		require.ErrorIs(t, violation, syscall.EINTR)
+		require.NoError(t, errors.Join(appendWithFlag(file, "tail"), file.Sync()))
+		requireBytes(t, append(expected, "tail"...), other.Path(name))
 	}
-	knownbug.RequireFailure(t, "invisible-append-starves", violation)
 }
 
 func TestLockLowersKernelSize(t *testing.T) {
