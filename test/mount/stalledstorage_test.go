@@ -76,7 +76,9 @@ func TestUnmountNeedsNoStorage(t *testing.T) {
 	require.NoError(t, unix.Statfs(f.dataDirectory, &expected))
 	defer stall()()
 	result := make(chan error, 1)
-	go func() { result <- errors.Join(unix.Statfs(m.Directory, &actual), exec.Command("umount", m.Directory).Run()) }()
+	go func() {
+		result <- errors.Join(unix.Statfs(m.Directory, &actual), exec.Command("umount", m.Directory).Run())
+	}()
 	harness.WaitUntil(t, "umount has returned", func() bool { return len(result) > 0 })
 	require.NoError(t, <-result)
 	require.Equal(t, expected.Blocks, actual.Blocks)

@@ -61,7 +61,8 @@ func TestLockNeedsNoRootPartition(t *testing.T) {
 }
 
 func (f *fixture) requireNoSubstitute() {
-	for info := range f.store.ListObjects(f.t.Context(), "registrations/") {
+	for info, err := range f.store.ListObjects(f.t.Context(), "registrations/") {
+		require.NoError(f.t, err)
 		require.Fail(f.t, "a substitute remains", info.Key)
 	}
 }
