@@ -146,7 +146,7 @@ func (o *operation) prepareCreate(x *exchange, directory uint64, path string, no
 	}
 	mutation := x.setMutation(pb.MutationKind_MUTATION_KIND_CREATE, last.directory, last.name)
 	mutation.Mode, mutation.Flags, mutation.Device = node.Mode&^o.options.umask|nodeType.Mode(), node.Mode&o.options.umask, node.Device
-	if nodeType == inode.TypeSymlink {
+	if o.creations.recordCreator(mutation.Inode, o.options.processID); nodeType == inode.TypeSymlink {
 		mutation.Value = x.storeName(node.Target)
 	}
 	if node.Initial.Fields == 0 {

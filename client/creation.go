@@ -13,6 +13,20 @@ type creationTable struct {
 	byName   map[createdName]*creation
 	byInode  map[uint64]*creation
 	creators map[creatorKey]*creator
+	// recentCreators has hashDirectory of the processes that have added a name of any kind, also after its record has ended.
+	recentCreators recentMap[struct{}]
+	// forgotten has the latest creations of ForgetCreation, oldest first. A closed lock file may still be removed.
+	forgotten []*creation
+}
+
+const maxForgottenCreations = 4096
+
+func (t *creationTable) recordCreator(directory uint64, processID uint32) {
+	if processID != 0 {
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		t.recentCreators.put(hashDirectory(directory, processID), struct{}{})
+	}
 }
 
 type createdName struct {
@@ -88,7 +102,8 @@ func (t *creationTable) inspectRemoval(mutation *pb.Mutation, processID uint32) 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	remover, created := t.creators[creatorKey{mutation.Inode, processID}], t.byName[createdName{mutation.Inode, string(mutation.Name)}]
-	return remover != nil, created != nil && created.creator == remover && created.listingCount == remover.listingCount &&
+	_, isRecentCreator := t.recentCreators.get(hashDirectory(mutation.Inode, processID))
+	return remover != nil || isRecentCreator, created != nil && created.creator == remover && created.listingCount == remover.listingCount &&
 		mutation.Kind == pb.MutationKind_MUTATION_KIND_UNLINK && (mutation.ExpectedRemovedInode == 0 || mutation.ExpectedRemovedInode == created.number)
 }
 
@@ -101,11 +116,19 @@ func (f *FileSystem) WithProcessID(processID uint32) *FileSystem {
 	return other
 }
 
-// ForgetCreation frees the record that a handle of [FileSystem.WithProcessID] has made for the inode number, if there is one.
-// A mount calls it when the kernel drops the inode.
+// ForgetCreation frees the record that a handle of [FileSystem.WithProcessID] has made for the inode number, once 4,096 later calls
+// have found one too. A mount calls it when the kernel drops the inode.
 func (f *FileSystem) ForgetCreation(number uint64) {
 	t := &f.state.creations
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.removeLocked(t.byInode[number])
+	if created := t.byInode[number]; created != nil {
+		t.forgotten = append(t.forgotten, created)
+	}
+	if len(t.forgotten) > maxForgottenCreations {
+		if oldest := t.forgotten[0]; t.byInode[oldest.number] == oldest {
+			t.removeLocked(oldest)
+		}
+		t.forgotten = t.forgotten[1:]
+	}
 }

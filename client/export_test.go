@@ -38,8 +38,12 @@ func ForgetRemovals(f *FileSystem) {
 // ForgetClusterVersion makes the client act as below cluster version 4, until its next response.
 func ForgetClusterVersion(f *FileSystem) { f.state.client.clusterVersion.Store(0) }
 
-// CountCreations returns the size of the largest map of the creationTable.
-func CountCreations(f *FileSystem) int {
+// CountCreations adds and forgets count creations, and returns the size of the largest map of the creationTable.
+func CountCreations(f *FileSystem, count uint64) int {
+	for number := uint64(1 << 62); number < 1<<62+count; number++ {
+		f.state.creations.add(createdName{number, "file"}, number, 1)
+		f.ForgetCreation(number)
+	}
 	t := &f.state.creations
 	return max(len(t.byName), len(t.byInode), len(t.creators))
 }

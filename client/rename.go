@@ -66,6 +66,7 @@ func (o *operation) rename(oldDirectory uint64, oldPath string, newDirectory uin
 		mutation.Flags = renameExchange
 	}
 	o.creations.forgetName(mutation.Inode, mutation.Name)
+	o.creations.recordCreator(mutation.NewParent, o.options.processID)
 	o.creations.forgetName(mutation.NewParent, mutation.NewName)
 	mutation.ExpectedRemovedInode, mutation.ProtectedInodes = options.ExpectedInode, o.protectedInodes
 	return o.executeRetaining(x, options.RetainInode)

@@ -17,6 +17,9 @@ import (
 // trashConcurrency bounds the requests in flight of one restore.
 const trashConcurrency = 128
 
+// inodeOrderThreshold is the count of names above which GNU rm proceeds by inode number instead of by name.
+const inodeOrderThreshold = 10_000
+
 // RestoreOptions configure [FileSystem.RestoreTrash].
 type RestoreOptions struct {
 	// Inode selects a version of the path. Zero selects the latest.
@@ -295,7 +298,7 @@ func (r *restorer) selectEntries(listing TrashListing, directory *restoredDirect
 		}
 		switch {
 		case hasLaterVersion || entry.isRestored || r.isBeforeSince(&entry):
-		case !r.options.All && (index < firstIndex && !isInterrupted(&entry) || entry.isTemporary):
+		case !r.options.All && (index < firstIndex && !isInterrupted(index) || entry.isTemporary):
 			omittedCount++
 		case entry.isHidden:
 			failure = errHiddenTrash
@@ -313,13 +316,30 @@ func (r *restorer) selectEntries(listing TrashListing, directory *restoredDirect
 	return selected, missingCount, failure
 }
 
+// findUnchangedIndex returns the lowest index from which the directory has only lost names, until the entry at firstIndex.
+func findUnchangedIndex(entries []TrashEntry, firstIndex int) (unchangedIndex int) {
+	var latestRemovalTime int64
+	for index, entry := range entries[:min(firstIndex+1, len(entries))] {
+		if entry.removalID == 0 { // A rename has replaced it, or it was temporary.
+			unchangedIndex = index + 1
+		} else if entry.directoryModifyTime > latestRemovalTime {
+			unchangedIndex = index
+		}
+		latestRemovalTime = max(latestRemovalTime, entry.RemovalTime.UnixNano())
+	}
+	return min(unchangedIndex, firstIndex)
+}
+
 // findInterruptedRemovals returns a test for the entries before firstIndex: whether an earlier run of the removal that begins there has
-// removed them. Such a run has started at the same directory, so it has the same depth, and it has skipped no file. An rm -r proceeds
-// by name or by inode number, so a file was skipped if it precedes a removed name in both orders.
-func findInterruptedRemovals(entries []TrashEntry, firstIndex int, depth uint32) (isInterrupted func(*TrashEntry) bool) {
+// removed them. Such a run has started at the same directory, so it has the same depth. It has skipped no file, and the directory has
+// got no name since. depth is that of the last run if it has no entry here.
+func findInterruptedRemovals(entries []TrashEntry, firstIndex int, depth uint32) (isInterrupted func(index int) bool) {
+	if firstIndex < len(entries) {
+		depth = cmp.Or(entries[firstIndex].removalDepth, depth)
+	}
+	unchangedIndex := findUnchangedIndex(entries, firstIndex)
 	var remainingFiles []TrashEntry
-	isSelective := map[uint32]bool{}
-	if slices.ContainsFunc(entries[:firstIndex], func(entry TrashEntry) bool { return entry.removalDepth == depth }) {
+	if unchangedIndex < firstIndex {
 		remainingFiles = slices.DeleteFunc(slices.Clone(entries[firstIndex:]), func(entry TrashEntry) bool { return entry.isHidden || entry.Type.IsDir() })
 	}
 	compareNames := func(a, b TrashEntry) int { return cmp.Compare(a.Name, b.Name) }
@@ -327,16 +347,16 @@ func findInterruptedRemovals(entries []TrashEntry, firstIndex int, depth uint32)
 	for index := 1; index < len(remainingFiles); index++ { // Each gets the lowest number up to its name.
 		remainingFiles[index].Inode = min(remainingFiles[index].Inode, remainingFiles[index-1].Inode)
 	}
-	for _, entry := range entries[:firstIndex] {
-		if entry.removalDepth != depth {
-			continue
-		}
-		if precedingCount, _ := slices.BinarySearchFunc(remainingFiles, entry, compareNames); precedingCount > 0 && remainingFiles[precedingCount-1].Inode < entry.Inode {
+	isSelective, mayUseInodeOrder := map[uint32]bool{}, len(entries)-unchangedIndex > inodeOrderThreshold
+	for _, entry := range entries[unchangedIndex:firstIndex] {
+		precedingCount, _ := slices.BinarySearchFunc(remainingFiles, entry, compareNames)
+		if entry.removalDepth == depth && precedingCount > 0 && (!mayUseInodeOrder || remainingFiles[precedingCount-1].Inode < entry.Inode) {
 			isSelective[entry.removalID] = true
 		}
 	}
-	return func(entry *TrashEntry) bool {
-		return entry.removalDepth == depth && (entry.isRecursiveRemoval || !isSelective[entry.removalID])
+	return func(index int) bool {
+		entry := &entries[index]
+		return index >= unchangedIndex && entry.removalDepth == depth && (entry.isRecursiveRemoval || !isSelective[entry.removalID])
 	}
 }
 

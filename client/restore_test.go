@@ -149,7 +149,7 @@ func TestRemovalsByTwoClientsInTurnAreOneRemoval(t *testing.T) {
 		for _, remover := range removers {
 			require.NoError(t, getError(remover.ReadDir(f.ctx, "shot")))
 		}
-		for index, name := range []string{"c", "b", "d", "a"} { // GNU rm sorts a large directory by inode number.
+		for index, name := range []string{"a", "b", "c", "d"} {
 			require.NoError(t, removers[index/2].Unlink(f.ctx, "shot/"+name))
 		}
 		require.NoError(t, removers[1].Rmdir(f.ctx, "shot"))
@@ -180,6 +180,24 @@ func TestSelectiveRemovalIsNoInterruptedOne(t *testing.T) {
 		},
 		"it rotates its own files": func(f *fixture, fileSystem *client.FileSystem) {
 			f.createAll(fileSystem.WithProcessID(1), "shot/f")
+			f.removeNames(fileSystem.WithProcessID(1), "shot", "", func(path string) bool { return path == "shot/b" || path == "shot/d" })
+		},
+		"it skips a later file with an earlier name": func(f *fixture, fileSystem *client.FileSystem) {
+			f.createAll(fileSystem, "shot/0")
+			f.removeNames(fileSystem.WithProcessID(1), "shot", "", func(path string) bool { return path == "shot/b" || path == "shot/d" })
+		},
+		"a file is replaced afterwards": func(f *fixture, fileSystem *client.FileSystem) {
+			f.createAll(fileSystem, "shot/new")
+			f.removeNames(fileSystem.WithProcessID(1), "shot", "", func(path string) bool { return path == "shot/b" || path == "shot/d" })
+			require.NoError(f.t, fileSystem.Rename(f.ctx, "shot/new", "shot/e"))
+		},
+		"a file is created afterwards": func(f *fixture, fileSystem *client.FileSystem) {
+			f.removeNames(fileSystem.WithProcessID(1), "shot", "", func(path string) bool { return path == "shot/b" || path == "shot/d" })
+			f.createAll(fileSystem, "shot/f")
+		},
+		"it rotates files that it saves by a rename": func(f *fixture, fileSystem *client.FileSystem) {
+			f.createAll(fileSystem.WithProcessID(1), "shot/f.tmp")
+			require.NoError(f.t, fileSystem.WithProcessID(1).Rename(f.ctx, "shot/f.tmp", "shot/f"))
 			f.removeNames(fileSystem.WithProcessID(1), "shot", "", func(path string) bool { return path == "shot/b" || path == "shot/d" })
 		},
 		"its process is unknown": func(f *fixture, fileSystem *client.FileSystem) {
@@ -251,14 +269,14 @@ func TestJournalStaysTemporaryOnABusyClient(t *testing.T) {
 		for index := range otherCount {
 			numbers = append(numbers, f.check(u.WithProcessID(uint32(1+index)).Create(f.ctx, fmt.Sprint("frames/", index), 0o644)).Inode)
 		}
+		for _, number := range numbers {
+			u.ForgetCreation(number)
+		}
 		for index := range journalCount {
 			require.NoError(t, u.WithProcessID(1).Unlink(f.ctx, fmt.Sprint("shot/journal", index)))
 		}
 		require.Equal(t, journalCount, f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{}))
-		for _, number := range numbers {
-			u.ForgetCreation(number)
-		}
-		require.Zero(t, client.CountCreations(u.FileSystem))
+		require.Equal(t, 4096, client.CountCreations(u.FileSystem, 10_000))
 	})
 }
 

@@ -30,6 +30,8 @@ type TrashEntry struct {
 	RemoverUID  uint32
 	sequence    uint64
 	isRestored  bool
+	// directoryModifyTime is that just before the removal, in nanoseconds.
+	directoryModifyTime int64
 	// These are those of pb.TrashEntry.
 	removalID, innerRemovalID, innerRemovalCount, removalDepth uint32
 	isTemporary, isRecursiveRemoval                            bool
@@ -43,7 +45,7 @@ func newTrashEntry(directory uint64, entry *pb.TrashEntry) TrashEntry {
 		Directory: directory, Name: string(entry.Name), Inode: entry.Inode, Type: toFileMode(inode.Type(entry.Type).Mode()).Type(),
 		RemovalTime: time.Unix(0, entry.RemovalTime), RemoverUID: entry.RemoverUid, sequence: entry.Sequence, isRestored: entry.IsRestored,
 		removalID: entry.RemovalId, innerRemovalID: entry.InnerRemovalId, innerRemovalCount: entry.InnerRemovalCount, isTemporary: entry.IsTemporary,
-		removalDepth: entry.RemovalDepth, isRecursiveRemoval: entry.IsRecursiveRemoval,
+		removalDepth: entry.RemovalDepth, isRecursiveRemoval: entry.IsRecursiveRemoval, directoryModifyTime: entry.DirectoryModifyTime,
 	}
 }
 

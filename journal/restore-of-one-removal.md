@@ -50,15 +50,15 @@ first run from `ls; rm FILE`. Something does: there the process that lists is no
 | The runs are close in time | Not built. A repetition can come the next morning, and `rm FILE` a second before. |
 | The exit status or the command line of the remover | Not built. FUSE has neither, and a run also ends with its machine. |
 | An unlink of the last run gave `ENOENT` | Not built. It misses an interruption, and the kernel's lookup usually fails before the unlink. |
-| The directory did not change between the runs | Not built. The usual reason to repeat `rm -r` is a job that still writes there. |
+| The directory did not change between the runs | Rejected at first, since a job that still writes is a reason to repeat `rm -r`. That was wrong; see below. |
 | The remover itself has listed the directory | Not enough: `git branch -D` does, and so does a nightly `find -delete` from the root. |
 | It has listed the same chain of directories as the last run, and skipped no file | Chosen. |
 
 Each entry has a *depth*: the count of consecutive directories, from its own upwards, which its remover had listed. The first page of a listing names the parent for that. Two runs from the same
 top directory have equal depths everywhere, also in a subdirectory that only one of them reached, so each directory decides by itself, and a resumed restore decides alike.
 
-A run has skipped a file if the last run removed one that precedes one of its names both by name and by inode number. GNU `rm` sorts a directory of over 10,000 entries by inode number, and a file that
-was created between the runs usually has a higher one. A skipped subdirectory is no evidence, since `rm -r` goes on after one that it may not change. `rangefs rm -r` has several pages in flight, and so
+A run has skipped a file if the last run removed one with an earlier name. Above 10,000 entries, which GNU `rm` sorts by inode number, it must precede in that order too. The directory must also have got no name since the run,
+which its modification time in the entries shows. The first version lacked that condition and always required both orders, and so [revived a journal](bugs/restore-revives-earlier-removals.md). A skipped subdirectory is no evidence, since `rm -r` goes on after one that it may not change. `rangefs rm -r` has several pages in flight, and so
 declares itself instead. A process that has created a file in the directory gets no depth, or the restore would bring back every checkpoint that it had rotated.
 
 The measurement used two mounts, and trees with SQLite in two journal modes, Git after `gc`, saves by rename, and earlier removals by `rm`, `rm -r` and `find -delete`. One or two of `rm -rf`, `find -delete`,
@@ -72,7 +72,7 @@ The measurement used two mounts, and trees with SQLite in two journal modes, Git
 ## Exact records of creations
 
 The creations were in a hashed table of 4,096 slots, so that 3,000 creates by other processes unmarked 6 of 10 open journals. A larger table, or one for each process, only moves that limit: one transaction can
-span an import of any size. A record now lasts until the kernel forgets the inode, which it cannot while the file is open.
+span an import of any size. A record now lasts until the kernel forgets the inode, which it cannot while the file is open, and then for 4,096 further ones, since a lock file may be closed.
 
 ## Cost
 
@@ -82,6 +82,7 @@ Each response states the cluster version in 3 bytes, since a server of version 3
 ## Limits
 
 - A selective remover that starts at the same directory, and takes only the first files of some directory, makes the calls of an interrupted `rm -r`. Its names return.
+- If a directory gets a name between two runs, or during the first, its earlier names stay in the trash. So do those of a first run if the mount lists over 8,192 other directories during the last.
 - A remover on a mount that works on one directory with several threads can leave gaps when it is interrupted. That run stays a removal of its own.
 - A restore does not notice that the trash has lost names of an earlier run, except in the directories which that run removed.
 - Callers that the mount cannot see count as one process. A listing by one of them ends the stalled removal of another, their journals are not marked, and their runs are not joined.
