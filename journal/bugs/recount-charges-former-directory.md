@@ -18,10 +18,12 @@ A claim was applied although its dentry had gone since the scan read it. It then
 From cluster version 4, a claim that would move a charge or add a link is disputed: the inode's partition watches the inode, and returns its index. The scan reads those dentries again after a read barrier.
 The repeated claim applies if the inode has lost no name since that index, and neither partition has an intent on it. An unlink of an inode without a charge guesses the root, so that its first claim needs that proof too.
 
+At first a guess counted as a name: a link during the scan became a further one beside it, and a later unlink moved the charge back to the guessed directory. A third tester found that. A new name now replaces a guess.
+
 ## Cost
 
 Each further link of a loaded file takes a second request, which is shared by its page. Local claims are a request too, so one more commit per page. `fsck` still does not compare charges with dentries.
 
 ## Test
 
-`TestRecountBesideRenamesChargesNoFormerDirectory`, `TestFirstClaimAfterAnUnlinkNeedsProof`, and the recounts of `TestQuotaWithRandomChangesLoadsAndFailovers`.
+`TestRecountBesideRenamesChargesNoFormerDirectory`, `TestFirstClaimAfterAnUnlinkNeedsProof`, `TestNewNameReplacesAGuessedCharge`, `TestScanBesideRandomRelinksChargesADirectoryWithAName`, and the recounts of `TestQuotaWithRandomChangesLoadsAndFailovers`.

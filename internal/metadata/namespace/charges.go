@@ -17,15 +17,20 @@ import (
 // An inode from before version 3 or from a dump has no row until the scan of usagescan.go has claimed it. A claim replaces
 // only a charge of an earlier epoch. It may be older than a rename, so one that contradicts these tables has to prove that it is not.
 
-// guessedEpoch marks the charge of an inode whose remaining names no claim has told.
+// guessedEpoch marks the charge of an inode whose remaining names no claim has told. It stands for no name, so the first name that
+// becomes known replaces it.
 const guessedEpoch = math.MaxUint32
 
 func (t *Tables) isChargeConfirmed(number uint64) bool {
+	return t.hasChargeEpoch(number, t.contents.ChargeEpoch)
+}
+
+func (t *Tables) hasChargeEpoch(number, expected uint64) bool {
 	key := encodeNumber(number)
 	row := t.getValue(tableCharges, key[:])
 	_, size := binary.Varint(row)
 	epoch, _ := binary.Uvarint(row[size:])
-	return size > 0 && epoch == t.contents.ChargeEpoch
+	return size > 0 && epoch == expected
 }
 
 func (t *Tables) putCharge(number, directory, epoch uint64) {
@@ -116,6 +121,9 @@ func (t *Tables) chargeRelink(step *pb.Step, attributes *inode.Attributes) {
 		directory = 0
 	case attributes.LinkCount == 1 && step.NewParent != 0:
 		directory = step.NewParent
+	case step.NewParent != 0 && t.hasChargeEpoch(number, guessedEpoch):
+		directory = step.NewParent
+		t.putCharge(number, former, t.contents.ChargeEpoch)
 	case step.NewParent != 0 && step.NewParent == step.FormerParent && t.version >= pb.CommandVersion_COMMAND_VERSION_4:
 		// A scan misses a name that moves behind its position.
 		t.applyClaim(&pb.UsageClaim{Inode: number, Directory: step.NewParent})
