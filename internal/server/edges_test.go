@@ -237,12 +237,12 @@ func TestRevocationCancelsAPendingCopy(t *testing.T) {
 		for _, follower := range listFollowers(f.holder.info) {
 			f.delayLink(follower, f.holder.info.LeaderName)
 		}
-		index, read := f.getGrantorIndex(), f.startRead(f.getTopEdge())
-		for f.getGrantorIndex() == index {
-			time.Sleep(time.Millisecond)
-		}
-		require.NoError(t, f.admin.Rename(f.ctx, "/top", "/moved")) // The grant waits for its barrier.
-		read()
+		read := f.startRead(f.getTopEdge())
+		time.Sleep(slowLinkDelay * 3 / 2) // The read has passed its own barrier, and the grant waits for the next.
+		startTime := time.Now()
+		require.NoError(t, f.admin.Rename(f.ctx, "/top", "/moved"))
+		require.GreaterOrEqual(t, time.Since(startTime), slowLinkDelay, "the rename has waited for no revocation")
+		require.Equal(t, statusRefused, read().Status)
 		require.Equal(t, statusRefused, f.readThroughTop())
 	})
 }

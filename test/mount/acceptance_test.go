@@ -71,7 +71,7 @@ type modelRun struct {
 // Each run has its own process, since a child of another test would wait for the descriptors of a mount whose link is cut.
 func TestMountsEqualAModelUnderFaults(t *testing.T) {
 	if skipUnlessRoot(t); !runInChildProcess(t) {
-		r := &modelRun{fixture: startFixture(t, "--trash-retention", "0")} // The trash would keep objects from the collector.
+		r := &modelRun{fixture: startFixture(t)}
 		r.storage = mountVolatileStorage(t, r.dataDirectory)
 		r.runFaults(t, r.losePower)
 		require.NotZero(t, r.storage.deletedCount.Load(), "the collector has deleted no object")

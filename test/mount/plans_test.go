@@ -5,13 +5,11 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"maps"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
 	"runtime"
-	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -223,7 +221,7 @@ func (v coherenceView) runScenario(t *testing.T, name, callName, changeName stri
 	return append(describeTree(root+"/b/c"), fmt.Sprint(result))
 }
 
-func compareCallsWithTmpfs(t *testing.T, startMount func(f fixture) *harness.Mount, changeNames ...string) {
+func compareCallsWithTmpfs(t *testing.T, startMount func(f fixture) *harness.Mount) {
 	skipUnlessRoot(t)
 	if runInChildProcess(t) { // The threads keep their own working directories.
 		return
@@ -231,7 +229,7 @@ func compareCallsWithTmpfs(t *testing.T, startMount func(f fixture) *harness.Mou
 	f, expected := startFixture(t), newTmpfsView(t)
 	actual := newCoherenceView(t, startMount(f).Directory, f.mount().Directory)
 	var group sync.WaitGroup
-	for _, changeName := range changeNames {
+	for changeName := range coherenceChanges {
 		group.Go(func() {
 			runtime.LockOSThread()
 			defer runtime.UnlockOSThread()
@@ -250,11 +248,11 @@ func compareCallsWithTmpfs(t *testing.T, startMount func(f fixture) *harness.Mou
 }
 
 func TestCallsAfterRemoteChangesEqualTmpfs(t *testing.T) {
-	compareCallsWithTmpfs(t, func(f fixture) *harness.Mount { return f.mount() }, slices.Collect(maps.Keys(coherenceChanges))...)
+	compareCallsWithTmpfs(t, func(f fixture) *harness.Mount { return f.mount() })
 }
 
 func TestInvisibleCallsAfterRemoteChangesEqualTmpfs(t *testing.T) {
-	compareCallsWithTmpfs(t, fixture.mountInPIDNamespace, "replace", "deny")
+	compareCallsWithTmpfs(t, fixture.mountInPIDNamespace)
 }
 
 // fetchMetrics needs a mount with --http-listen.
@@ -425,7 +423,7 @@ func TestNoCallIsStaleWhileAnAncestorIsReplaced(t *testing.T) {
 		readers = append(readers, checkVersion(path, func(status *unix.Stat_t) error { return unix.Fstatat(parent, path, status, 0) }))
 	}
 	defer startLoops(t, readers...)()
-	for version := 1; version <= 50; version++ {
+	for version := 1; version <= 100; version++ {
 		next := other.Path(fmt.Sprint(version))
 		createVersion(next, version)
 		require.NoError(t, unix.Renameat2(unix.AT_FDCWD, next, unix.AT_FDCWD, other.Path("b/c/d"), unix.RENAME_EXCHANGE))

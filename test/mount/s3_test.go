@@ -38,7 +38,7 @@ func startS3Fixture(t *testing.T) (fixture, *harness.S3) {
 	harness.SkipWithoutFUSE(t)
 	server := harness.StartParallelS3(t)
 	f := fixture{harness.StartCluster(t, localcluster.Config{}), server.URL}
-	f.RequireSuccess("fs", "create", fileSystemName, "--trash-retention", "0")
+	f.RequireSuccess("fs", "create", fileSystemName)
 	return f, server
 }
 

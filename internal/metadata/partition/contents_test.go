@@ -91,7 +91,9 @@ func (f *fixture) checkReferences(number uint64, objectIDs ...uint64) *pb.Respon
 	return f.execute(read)
 }
 
+// deleteRemovedInodes also purges the trash.
 func (f *fixture) deleteRemovedInodes() {
+	f.propose(&pb.PartitionCommand{Kind: pb.CommandKind_COMMAND_KIND_DELETE_EXPIRED_INODES, PurgedTrashSequence: f.partition.GetTrashCutoff(f.partition.TrashRowCount())})
 	f.controlContents(&pb.ContentsControl{ExpireRemovedInodes: true})
 	f.propose(&pb.PartitionCommand{Kind: pb.CommandKind_COMMAND_KIND_DELETE_EXPIRED_INODES})
 }
@@ -156,6 +158,9 @@ func TestMain(m *testing.M) {
 func TestExtentsEqualAnArrayOfBytes(t *testing.T) {
 	rapid.Check(t, func(r *rapid.T) {
 		m := &extentModel{fixture: newFixture(t, 100, 0)}
+		if rapid.Bool().Draw(r, "disablesTrash") {
+			m.disableTrash()
+		}
 		m.number = m.createFile("file", &pb.AttributeChange{Fields: fieldExtents})
 		emptySize, offsets := m.partition.tables.SizeBytes(), rapid.Uint64Range(0, 80)
 		// change returns what a change of the extents has replaced.
@@ -292,6 +297,7 @@ func TestRepeatedAppendGetsItsStoredResult(t *testing.T) {
 
 func TestRemovedFileStaysReadableAndReferenced(t *testing.T) {
 	f := newFixture(t, 100, 0)
+	f.disableTrash() // The trash would outlast the five session epochs.
 	number := f.createFile("file", nil)
 	require.Zero(t, f.writeObject(number, 0, 10, 1))
 	require.Zero(t, f.mutate(f.newUnlink("file").Mutation).Result.Errno)
@@ -403,6 +409,7 @@ func TestRestoredPartitionGivesAReissuedNumberAnotherGeneration(t *testing.T) {
 
 func TestDumpCarriesExtentsButNoRemovedFile(t *testing.T) {
 	f := newFixture(t, 100, 0)
+	f.disableTrash() // A dump carries the files in the trash.
 	number, removed := f.createFile("file", nil), f.createFile("removed", nil)
 	require.Zero(t, f.writeObject(number, 0, 30, 1))
 	require.Zero(t, f.writeObject(number, 10, 10, 2))

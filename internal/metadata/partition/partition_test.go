@@ -24,8 +24,15 @@ type fixture struct {
 func newFixture(t testing.TB, limit, threshold uint64) *fixture {
 	f := &fixture{t: t, partition: New(), entry: Entry{Term: 2, Time: 1e18}}
 	t.Cleanup(func() { f.partition.Free() })
-	f.apply(&pb.PartitionCommand{Assignment: &pb.PartitionAssignment{Version: 1, Start: inode.Root, AllocationLimit: limit, ThresholdInodes: threshold, TrashRetentionSeconds: new(uint64)}})
+	f.apply(&pb.PartitionCommand{Assignment: &pb.PartitionAssignment{Version: 1, Start: inode.Root, AllocationLimit: limit, ThresholdInodes: threshold}})
 	return f
+}
+
+// disableTrash raises the version of the assignment to 2.
+func (f *fixture) disableTrash() {
+	assignment := f.partition.assignment.CloneVT()
+	assignment.Version, assignment.TrashRetentionSeconds = 2, new(uint64)
+	f.apply(&pb.PartitionCommand{Assignment: assignment})
 }
 
 func (f *fixture) apply(command *pb.PartitionCommand) Outcome {

@@ -24,6 +24,7 @@ import (
 
 func TestNoObjectRemainsAfterItsLastReference(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.disableTrash()
 		f.startCollector(f.store)
 		numbers := f.createFiles(t, 6, "first")
 		f.overwrite(t, "other", numbers[0])
@@ -50,6 +51,7 @@ func TestRetentionOfZeroFreesFullStorageAtOnce(t *testing.T) {
 		for index := range numbers {
 			require.NoError(t, f.fileSystem.Unlink(t.Context(), fmt.Sprintf("%d/file", index)))
 		}
+		require.NoError(t, f.fileSystem.PurgeTrash(t.Context()))
 		require.Equal(t, Summary{DeletedObjectCount: 8}, withoutEmptyHolds(f.collect(t, withExpiry(immediately))))
 		require.Zero(t, f.countKeys(t, object.Prefix)+f.countKeys(t, listPrefix))
 	})
@@ -310,6 +312,7 @@ func (f *fixture) createContentFile(path string, size uint64, data []byte) uint6
 
 func TestQueueOfDeletedInodesIsCollected(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.disableTrash()
 		const deletedCount = 150
 		kept := f.createContentFile("kept", 5, []byte("first"))
 		for range deletedCount {

@@ -129,7 +129,7 @@ func runWithFixture(t *testing.T, run func(*testing.T, *fixture)) {
 		f := &fixture{t: t, directory: directory}
 		f.Cluster = testcluster.Start(t, testcluster.Config{ManagerCount: 1})
 		f.client, _ = f.Dial(client.Config{})
-		fileSystem, err := f.client.CreateFileSystem(t.Context(), fileSystemName, client.FileSystemOptions{OpenPartitions: 3, TrashRetention: -1})
+		fileSystem, err := f.client.CreateFileSystem(t.Context(), fileSystemName, client.FileSystemOptions{OpenPartitions: 3})
 		require.NoError(t, err)
 		f.setRetention(testRetention)
 		f.volume = f.openVolume(f.client, fileSystem, f.directory)
@@ -167,6 +167,12 @@ func (f *fixture) dialVolume() volume {
 
 func (f *fixture) setRetention(retention time.Duration) {
 	_, err := f.Admin.SetFileSystem(f.t.Context(), fileSystemName, &pb.FileSystemSettings{ContentsRetentionSeconds: new(uint64(retention / time.Second))}, false)
+	require.NoError(f.t, err)
+}
+
+// disableTrash makes the objects of a file garbage at its removal.
+func (f *fixture) disableTrash() {
+	_, err := f.Admin.SetFileSystem(f.t.Context(), fileSystemName, &pb.FileSystemSettings{TrashRetentionSeconds: new(uint64)}, false)
 	require.NoError(f.t, err)
 }
 

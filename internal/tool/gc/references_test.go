@@ -91,6 +91,7 @@ func TestSnapshotThatEndsBeforeTheAcknowledgementLeavesNoGarbage(t *testing.T) {
 
 func TestSnapshotKeepsAContentFileInTheQueueOfDeletedInodes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.disableTrash()
 		number := f.createContentFile("former", 5, []byte("first"))
 		snapshot := f.takeSnapshot("delivery")
 		require.NoError(t, f.fileSystem.Unlink(t.Context(), "former"))

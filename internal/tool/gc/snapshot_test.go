@@ -32,6 +32,7 @@ func (f *fixture) takeSnapshot(name string) volume {
 
 func TestCollectorsKeepTheObjectsOfSnapshots(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.disableTrash()
 		requireObjectCount := func(expected int, options Options) {
 			t.Helper()
 			time.Sleep(time.Second)

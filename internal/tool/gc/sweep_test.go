@@ -183,6 +183,7 @@ func TestSweepKeepsTheObjectsOfANewOwner(t *testing.T) {
 
 func TestSweepDeletesTheLockFilesOfDeletedInodes(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.disableTrash()
 		for _, number := range f.createFiles(t, 3, "first") {
 			require.NoError(t, f.store.PutObject(t.Context(), fmt.Sprintf("%s%02x/%x-1", lockPrefix, number&0xff, number)))
 		}
