@@ -50,7 +50,7 @@ func runWithCluster(t *testing.T, test func(t *testing.T, f *fixture)) {
 	synctest.Test(t, func(t *testing.T) {
 		f := &fixture{Cluster: testcluster.Start(t, testcluster.Config{}), t: t, ctx: t.Context(), store: object.NewMemory()}
 		creator, _ := f.Dial(client.Config{})
-		_, err := creator.CreateFileSystem(f.ctx, fileSystemName, client.FileSystemOptions{OpenPartitions: 1, TrashRetention: -1})
+		_, err := creator.CreateFileSystem(f.ctx, fileSystemName, client.FileSystemOptions{OpenPartitions: 1})
 		require.NoError(t, err)
 		f.observer = f.addMachine(contents.Config{})
 		test(t, f)

@@ -108,7 +108,7 @@ func TestReaderSurvivesTheReplacementOfItsFile(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
 		require.NoError(t, errors.Join(f.observer.WriteFile(f.ctx, filePath, []byte("old"), 0o644), f.observer.WriteFile(f.ctx, "/new", []byte("new"), 0o644)))
 		file := f.open(f.addMachine(contents.Config{}))
-		require.NoError(t, f.observer.metadata.Rename(f.ctx, "/new", filePath))
+		require.NoError(t, errors.Join(f.observer.metadata.Rename(f.ctx, "/new", filePath), f.observer.metadata.PurgeTrash(f.ctx)))
 		time.Sleep(110 * time.Second)
 		require.NoError(t, f.sweep())
 		require.Equal(t, "old", f.read(file, 0, 10))
@@ -220,7 +220,7 @@ func TestReaderOfManyExtentsOutlivesTheDeletedInode(t *testing.T) {
 				if refreshDelay == 0 {
 					require.NoError(t, reader.Refresh(f.ctx))
 				}
-				require.NoError(t, f.observer.metadata.Unlink(f.ctx, filePath))
+				require.NoError(t, errors.Join(f.observer.metadata.Unlink(f.ctx, filePath), f.observer.metadata.PurgeTrash(f.ctx)))
 				if refreshDelay > 0 {
 					time.Sleep(refreshDelay)
 					require.NoError(t, reader.Refresh(f.ctx))

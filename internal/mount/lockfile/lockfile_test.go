@@ -39,6 +39,20 @@ func TestRangesKeepTheirOffsetsAndCoverNoMark(t *testing.T) {
 	}
 }
 
+// The duplicate stands for the descriptor that a child process has until its exec.
+func TestCloseReleasesLocksOfInheritedDescriptor(t *testing.T) {
+	directory := Directory(t.TempDir())
+	for range 2 {
+		file := openLockFile(t, directory)
+		duplicate, err := syscall.Dup(int(file.file.Fd()))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = syscall.Close(duplicate) })
+		require.NoError(t, file.SetRange(t.Context(), Range{Type: syscall.F_WRLCK}))
+		require.NoError(t, file.SetRange(t.Context(), Range{Space: client.LockSpaceFlock, Type: syscall.F_WRLCK}))
+		file.Close()
+	}
+}
+
 func TestAbsentStorageIsNotCreated(t *testing.T) {
 	_, err := Directory(t.TempDir()+"/absent").Open(7, 1)
 	require.ErrorIs(t, err, syscall.ENOLCK)

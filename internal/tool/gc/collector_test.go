@@ -57,6 +57,20 @@ func TestRetentionOfZeroFreesFullStorageAtOnce(t *testing.T) {
 	})
 }
 
+func TestGarbageOutlastsAnAbsentDataDirectory(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.overwrite(t, "other", f.createFiles(t, 2, "first")...)
+		movedPath := f.directory + ".moved"
+		require.NoError(t, os.Rename(f.directory, movedPath))
+		_, err := Collect(t.Context(), f.store, immediately)
+		require.NoError(t, os.Rename(movedPath, f.directory))
+		require.Error(t, err)
+		time.Sleep(time.Minute) // The store repeats its check of the directory.
+		f.collect(t, immediately)
+		require.Equal(t, 2, f.countKeys(t, object.Prefix))
+	})
+}
+
 func withoutEmptyHolds(summary Summary) Summary {
 	if len(summary.Holds) == 0 {
 		summary.Holds = nil

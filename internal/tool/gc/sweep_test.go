@@ -93,6 +93,7 @@ func TestSweepBesideAWriterPausedAtEachStep(t *testing.T) {
 
 func TestSweepKeepsEachKindOfReference(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
+		f.disableTrash()
 		linked, retained := f.createFile(t, "linked", "first"), f.createFile(t, "retained", "first")
 		require.NoError(t, f.fileSystem.UnlinkAndRetain(t.Context(), client.RootInode, "retained", retained))
 		f.collect(t, withExpiry(immediately))

@@ -65,6 +65,22 @@ func TestQueuedHandshakeFinishesOnItsFirstConnection(t *testing.T) {
 	})
 }
 
+// Each of the listener's two replies takes three quarters of the dial's timeout.
+func TestDialTimeoutRestartsAtEachReplyOfTheListener(t *testing.T) {
+	runInMemory(t, fixtureConfig{usesTLS: true}, func(t *testing.T, f *fixture) {
+		const replyDelay, connectDelay = 2 * defaultFailureTimeout * 3 / 4, 10 * time.Millisecond
+		f.network.SetDelay(connectDelay, connectDelay)
+		f.pool.Connect(f.address)
+		time.Sleep(connectDelay * 5 / 2) // The ClientHello is in transit.
+		f.network.SetLinkDelay("server", "client", replyDelay, replyDelay)
+		time.Sleep(2 * replyDelay)
+		require.NotEqual(t, StateConnected, f.pool.GetState(f.address))
+		time.Sleep(5 * connectDelay)
+		require.Equal(t, StateConnected, f.pool.GetState(f.address))
+		require.EqualValues(t, 1, f.server.acceptCount.Load())
+	})
+}
+
 func TestDialEndsWhenTheNoticesStop(t *testing.T) {
 	runInMemory(t, fixtureConfig{usesTLS: true}, func(t *testing.T, f *fixture) {
 		defer f.occupySlots()()

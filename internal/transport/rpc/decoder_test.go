@@ -71,7 +71,7 @@ func TestDecoderAllocatesOnlyAsBytesArrive(t *testing.T) {
 
 func FuzzReadHello(f *testing.F) {
 	valid := encodeHello(hello{status: statusOverloaded, streamKind: StreamRaft,
-		peer: Peer{Role: RoleManager, ClusterID: 1, StoreID: 2, ClientID: 3, StartSequence: 4, Address: "host:1"}})
+		peer: Peer{Role: RoleManager, ClusterID: 1, StoreID: 2, ClientID: 3, StartSequence: 4, Address: "host:1", Version: "1.2"}})
 	for _, seed := range [][]byte{valid, valid[:20], valid[:5], []byte("\x16\x03\x01"), []byte("GET / HTTP/1.1\r\n")} {
 		f.Add(seed)
 	}
@@ -83,6 +83,9 @@ func FuzzReadHello(f *testing.F) {
 		// The version that follows the address is optional.
 		encoded := encodeHello(decoded)
 		require.True(t, bytes.HasPrefix(input[helloPrefixSize:], encoded[helloPrefixSize:][:helloFixedBodySize+len(decoded.peer.Address)]))
+		if version := decoded.peer.Version; version != "" {
+			require.True(t, bytes.HasPrefix(input[len(encoded)-len(version):], []byte(version)))
+		}
 		repeated, err := readHello(bytes.NewReader(encoded))
 		require.NoError(t, err)
 		require.Equal(t, decoded, repeated)
