@@ -84,6 +84,8 @@ func TestFirstAttemptThatArrivesAfterItsResendHasNoEffect(t *testing.T) {
 		time.Sleep(sessionLifetime)
 		f.reconnect(m)
 		require.NoError(t, <-result)
+		require.Equal(t, "a,b,", f.readCommitted())
+		f.commit(f.open(f.observer), "c,", 2) // The partition would otherwise refuse a second use of the object.
 		for _, delay := range []time.Duration{0, sessionLifetime} { // The session of the resend expires too.
 			time.Sleep(delay)
 			for _, recorded := range inTransit {
@@ -94,7 +96,7 @@ func TestFirstAttemptThatArrivesAfterItsResendHasNoEffect(t *testing.T) {
 				replySize, _ := io.Copy(io.Discard, conn)
 				require.NotZero(t, replySize)
 			}
-			require.Equal(t, "a,b,", f.readCommitted(), delay)
+			require.Equal(t, "a,c,", f.readCommitted(), delay)
 		}
 	})
 }

@@ -115,6 +115,6 @@ func TestKnownBugOnlyReadServerKeepsItsSlowNetwork(t *testing.T) {
 		if c.listPartitions("show")[index].LeaderName == slow.Name {
 			violation = errors.New("the slow server still leads the only partition that is read")
 		}
-		knownbug.ExpectFailure(t, "only-read-server-keeps-its-slow-network", violation)
+		knownbug.RequireFailure(t, "only-read-server-keeps-its-slow-network", violation)
 	})
 }

@@ -42,6 +42,21 @@ func TestCallsCommitEarlierWrites(t *testing.T) {
 	require.EqualValues(t, 1000, getStatus(t, observer.Path("futimens")).Mtim.Sec)
 }
 
+// Without cache-timeout, the lookups that precede a rename have already committed its files.
+func TestRenameOfCachedNamesCommitsEarlierWrites(t *testing.T) {
+	f := startSerialFixture(t)
+	observer, victim := f.mount(), f.mount("--cache-timeout", "1h")
+	for _, name := range []string{"renamed", "first", "second"} {
+		writeAt(t, openFile(t, victim.Path(name), os.O_CREATE|os.O_WRONLY), name, 0)
+	}
+	require.NoError(t, unix.Rename(victim.Path("renamed"), victim.Path("final")))
+	require.NoError(t, unix.Renameat2(unix.AT_FDCWD, victim.Path("first"), unix.AT_FDCWD, victim.Path("second"), unix.RENAME_EXCHANGE))
+	victim.Stop(syscall.SIGKILL)
+	for name, expected := range map[string]string{"final": "renamed", "first": "second", "second": "first"} {
+		assert.NoError(t, compareText(t, expected, observer.Path(name)), name)
+	}
+}
+
 func TestFsyncOfRootCommitsEveryFile(t *testing.T) {
 	f := startSerialFixture(t)
 	victim := f.mount()

@@ -62,9 +62,17 @@ func findViolation(attempt func(round int64) error) (violation error) {
 	return violation
 }
 
+// findViolationWithin is findViolation for a bug that nearly every attempt shows, so that load cannot hide it.
+func findViolationWithin(maxRoundCount int64, attempt func(round int64) error) (violation error) {
+	for round := int64(1); violation == nil && round <= maxRoundCount; round++ {
+		violation = attempt(round)
+	}
+	return violation
+}
+
 func TestKnownBugInodeNumbersExceed32Bits(t *testing.T) {
 	m := startFixture(t).mount()
-	knownbug.ExpectFailure(t, "inode-numbers-exceed-32-bits", findViolation(func(round int64) error {
+	knownbug.RequireFailure(t, "inode-numbers-exceed-32-bits", findViolationWithin(1000, func(round int64) error {
 		path := m.Path(fmt.Sprint(round))
 		require.NoError(t, os.Mkdir(path, 0o755))
 		if number := getStatus(t, path).Ino; number > math.MaxUint32 {

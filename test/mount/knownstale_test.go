@@ -33,27 +33,35 @@ func compareResult(t *testing.T, description string, actual, expected, known any
 // The mount's next poll may precede the read.
 func TestKnownBugMappingReturnsPadding(t *testing.T) {
 	f := startFixture(t)
-	otherPath := f.mount().Path("log")
-	writeFile(t, otherPath, "a")
-	file := openFile(t, f.mount().Path("log"), os.O_RDONLY)
-	mapping := mapForReading(t, file, 2)
-	require.Equal(t, "a\x00", readMapping(t, mapping))
-	require.NoError(t, writeDurably(otherPath, os.O_APPEND, "b"))
-	knownbug.ExpectFailure(t, "sendfile-gets-zeros", compareResult(t, "the mapping", readMapping(t, mapping), "ab", "a\x00"))
-	getOpenStatus(t, file)
-	require.Equal(t, "ab", readMapping(t, mapping))
+	m, other := f.mount(), f.mount()
+	knownbug.RequireFailure(t, "sendfile-gets-zeros", findViolationWithin(50, func(round int64) error {
+		name := fmt.Sprint(round)
+		writeFile(t, other.Path(name), "a")
+		file := openFile(t, m.Path(name), os.O_RDONLY)
+		mapping := mapForReading(t, file, 2)
+		require.Equal(t, "a\x00", readMapping(t, mapping))
+		require.NoError(t, writeDurably(other.Path(name), os.O_APPEND, "b"))
+		violation := compareResult(t, "the mapping", readMapping(t, mapping), "ab", "a\x00")
+		getOpenStatus(t, file)
+		require.Equal(t, "ab", readMapping(t, mapping))
+		return violation
+	}))
 }
 
+// The mount's next poll may precede the store.
 func TestKnownBugStoreOfFormerValueIsLost(t *testing.T) {
 	f := startFixture(t)
-	otherPath := f.mount().Path("state")
-	writeFile(t, otherPath, "1999")
-	mapping := mapFile(t, openFile(t, f.mount().Path("state"), os.O_RDWR), len("1999"))
-	require.Equal(t, "1999", readMapping(t, mapping))
-	require.NoError(t, writeDurably(otherPath, 0, "2000"))
-	copy(mapping, "1998")
-	require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
-	knownbug.ExpectFailure(t, "msync-drops-stored-bytes", compareText(t, "1998", otherPath))
+	m, other := f.mount(), f.mount()
+	knownbug.RequireFailure(t, "msync-drops-stored-bytes", findViolationWithin(50, func(round int64) error {
+		name := fmt.Sprint(round)
+		writeFile(t, other.Path(name), "1999")
+		mapping := mapFile(t, openFile(t, m.Path(name), os.O_RDWR), len("1999"))
+		require.Equal(t, "1999", readMapping(t, mapping))
+		require.NoError(t, writeDurably(other.Path(name), 0, "2000"))
+		copy(mapping, "1998")
+		require.NoError(t, unix.Msync(mapping, unix.MS_SYNC))
+		return compareText(t, "1998", other.Path(name))
+	}))
 }
 
 func TestKnownBugInvisibleLargeReadMixesVersions(t *testing.T) {

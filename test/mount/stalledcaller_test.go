@@ -18,7 +18,7 @@ func TestCallThatStallsInTheKernelPreventsNewGrantsButNoRevocation(t *testing.T)
 	f := startSerialFixture(t)
 	m, other := f.mount("--http-listen", "127.0.0.1:0"), f.openFileSystem()
 	path, laterPath := m.Path("a/b/c/file"), m.Path("later/b/c/absent")
-	require.NoError(t, errors.Join(os.MkdirAll(m.Path("a/b/c"), 0o755), os.MkdirAll(m.Path("later/b/c"), 0o755)))
+	require.NoError(t, os.MkdirAll(m.Path("a/b/c"), 0o755))
 	writeFile(t, path, "text")
 	obtainGrants(t, m, path)
 	leased := openFile(t, path, os.O_RDONLY)
@@ -32,7 +32,7 @@ func TestCallThatStallsInTheKernelPreventsNewGrantsButNoRevocation(t *testing.T)
 		return err == nil && leaseType == unix.F_UNLCK
 	})
 
-	require.NoError(t, other.Rename(t.Context(), "a/b", "a/moved"))
+	require.NoError(t, errors.Join(other.Rename(t.Context(), "a/b", "a/moved"), getError(other.MkdirAll(t.Context(), "later/b/c", 0o755))))
 	requireAbsent(t, path)
 	grantCount := readCounter(t, m, "grants_total")
 	for range 600 {

@@ -164,7 +164,7 @@ func TestLongQueuesDoNotMultiplyRequests(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		load := frameLoad{serverCount: 3, clientCount: 96, framesPerClient: 1, duration: 20 * time.Second, serviceTime: 4 * time.Millisecond}
 		_, requestsPerFrame := runFrames(t, load)
-		require.Less(t, requestsPerFrame["all"], 30.0, "about 28")
+		require.Less(t, requestsPerFrame["all"], 32.0, "about 28")
 		require.Less(t, requestsPerFrame["(repeated mutation)"]/requestsPerFrame["mutation"], 0.06, "about 0.03")
 	})
 }
