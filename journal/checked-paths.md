@@ -113,6 +113,11 @@ Each was planted by itself. The last column counts the failed seeds of the 28 in
 The subtrees of the history end within seconds, so they missed a copy that outlived its term. `ancestorWorkload` returns to former names much later.
 The omissions with no failed seed need two or three events within a few round trips; only their own tests find them.
 
+The 13 omissions with a count of seeds were planted again at cluster version 4, and each test ran 10 times. Twelve failed 10 runs. `TestRevocationCancelsAPendingCopy`
+failed none. It took any new entry of the grantor for the registration, so its rename probably came first. It now requires that the rename waits for the holder, and fails 10 runs.
+A fourteenth omission passed all of `internal/server`: a server that leaves the checked term out of its command. `TestLoggedMutationHasTheTermOfItsPathCheck` catches it.
+The simulation was not run again.
+
 ## Against the second release, on a quiet machine
 
 Server µs per frame in three alternating runs on 32 cores, with the two commands of docs/performance.md:

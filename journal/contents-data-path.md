@@ -38,7 +38,7 @@ beside a busy writer once they take several pages, and one cached window makes r
 
 **An unknown outcome** repeats the same sequence, without a limit. Once the partition has expired the session, the first attempt
 cannot apply any more: it carries an observed index below the watermark, which never decreases, and a new record of the session
-starts with the current watermark. The resend names the version all the same. No test delays the first attempt past the resend.
+starts with the current watermark. The resend names the version all the same. `TestFirstAttemptThatArrivesAfterItsResendHasNoEffect` delays the first attempt past the resend.
 
 **A crashed lock holder.** Its commits name the version, and the next holder replaces that. A truncation cannot name a version,
 which the first design had missed. It names the change time, and the replacement advances that too.

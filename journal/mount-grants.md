@@ -48,7 +48,8 @@ for good: 590 to 678 requests per frame beside other tests. The mount now repeat
 - A build that grants 40 ms at the first crossing passed the 96 tests of paths, permissions and renames. On it, five readers made 60,000 calls of nine kinds beside 477 exchanges and
   changes of their ancestors through two mounts, with 2,700 waits and no stale result.
 - With grants of 300 ms, 29 single calls after another mount's change were current: through a mount below, overlayfs, a bind mount, `O_PATH` descriptors and `/proc`. These are not tests of the project.
-- Rules 5 and 6 have unit tests. No test stalls a thread in the kernel between two requests.
+- Rules 5 and 6 have unit tests. `TestCallThatStallsInTheKernelPreventsNewGrantsButNoRevocation` stalls an `open` at a lease, between its LOOKUP and its OPEN, and fails without rule 5.
+  No test stalls a thread before it has handled the reply with its grant.
 
 ## What it does not gain
 

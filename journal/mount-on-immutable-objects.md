@@ -77,4 +77,5 @@ faulting thread. Those tests now turn the collection off.
 `TestMountsEqualAModelUnderFaults` first waited for two sweeps between faults. A sweep lists every object through the test's FUSE storage, so the sweeps took
 0.3, 1.2, 6, 28 and 71 s, and the test timed out. Sweeps now run beside the faults, which wait only for ordinary collections, and a step follows the previous one after 50 ms, not 5.
 It passed 26 of 26 runs, two of them on two cores. Of three planted omissions it caught the missing sync of an object. In three runs each, it missed an ignored upload epoch
-and a rename without its commit.
+and a rename without its commit. `TestSweepBesideAPausedWriterLosesNothing` fails if the server or the client ignores the epoch. The rename shows only with `cache-timeout`, since a
+lookup otherwise commits first: `TestRenameOfCachedNamesCommitsEarlierWrites` catches it, as the model now does too.

@@ -56,7 +56,7 @@ Without `/proc`, each directory still costs two reads. Validating a directory's 
 - 44 calls after 7 changes by another mount equal tmpfs, and after 2 of them for a caller without a thread id.
 - Six planted bugs each failed a test in `plans_test.go`: no comparison of the text, no `replyLog`, steps that outlive their call, a partial reply after a lost
   position, the same after an outer link, and no read of `/proc` below a mount point.
-- pjdfstest passed 8,798 of 8,798. 600 `statx` calls through io_uring after another mount's change were current; the tests have none.
+- pjdfstest passed 8,798 of 8,798. 600 `statx` calls through io_uring after another mount's change were current; `TestStatThroughIOURingSeesOtherClients` now makes such calls.
 - A new test found that a file which is created beside a lookup of its name can show "(deleted)" in `/proc`. It did so before the plans too. As I recall the kernel's
   code, it discards the negative dentry of the running create with no request. Only a timeout for absent names would avoid that.
 

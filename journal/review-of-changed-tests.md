@@ -224,3 +224,48 @@ keeps the check of the names and of the first three faults.
 
 The changed packages of the client, the transport, access, replication, the server, the manager and the state machines ran under the race detector, with `GOMAXPROCS=1`. It found
 [one race](bugs/claim-reads-steps-of-other-mutations.md). Each new test passed 50 times, or 20 times in `test/mount`, `test/e2e` and for the last two of `rpc`, on a machine with a load of 60 to 200 on 32 cores.
+
+## Changes after `1bb32ed` that a review of the records questioned
+
+An independent reviewer, a model, which had written none of these tests.
+
+| Test | Change | Verdict | Method |
+|---|---|---|---|
+| `TestDumpWithUnevenCommitsIsOneCut` | It became an expected failure that accepted any timeout of a rename. | As strict again since da9591ea, which fixed that bug: every failed rename fails it. | Reading |
+| `TestLongQueuesDoNotMultiplyRequests` | It allows 32 requests per completed frame. The known bug was defined as over 26. | **Looser, not restorable.** Unfinished frames count too, and 30 runs gave 27.3 to 29.5. The direct measure is its second limit: under 6% of the mutations are repeated. | Runs |
+| The overload test of `rpc` | Loosened, tightened, and later deleted with the shedding. | Restored before this review; see `TestFloodRaisesTheReadDelayAndStarvesNoLightClient` above. | Reading |
+| `test/mount/differences_test.go` | Ordinary tests asserted or accepted wrong answers. | **Weaker, restored.** Six are expected failures in `knowndifferences_test.go`, beside a new one for 1,024 vectors. The README lists the wrong answers. The remaining tests assert a wait, or an error without an effect. | Runs |
+| The five tests of fa802fc4 | Expected failures became ordinary tests without a fix. | **Not fixed, and not restored.** Each asserts an error or a bounded cost that docs/limits.md states. None asserts a loss or a wrong answer. | Reading |
+| The fixtures of `contents`, `gc` and `partition`, the S3 fixture of the mount, `TestMountsEqualAModelUnderFaults` | They turned the trash off. | **Narrower, restored.** Eight tests of removals without a trash turn it off themselves, and the others that need a deletion purge it. The default found no bug. | Runs |
+| `TestExtentsEqualAnArrayOfBytes` | The record of a failure was deleted. | It hid no bug. With the trash it fails at the same line, since the objects of a file in the trash are no garbage. It now draws either setting, and purges. | Runs |
+| `bench` | It turns the trash off without `--trash`. | **Narrower, unchanged.** docs/benchmark.md says so, and a change would outdate every figure. | Reading |
+| `TestInvisibleCallsAfterRemoteChangesEqualTmpfs`, `TestNoCallIsStaleWhileAnAncestorIsReplaced` | Two kinds of change instead of seven; 50 replacements instead of 100. | **Narrower, restored.** Both pass. | Runs |
+| `FuzzReadHello` | It no longer compared the version with its input. | **Weaker, restored** for a hello that has a version, and its seed has one. The former comparison was wrong for a hello without it. | Runs |
+| `TestExistingClusterIsCheckedWithoutFaults` | It runs for 8 s instead of 1 s. | As strict: it has the same assertions, and injects no fault. | Reading |
+| `TestIncompleteSnapshotIsNotDumped` | It avoids the root's partition. | As strict. The root's share has the snapshot's name, so its deletion is another case. | Reading |
+| The expected failures | Most passed with either outcome. | **Partly restored.** The overflow of inode numbers, the padding of a mapping, the store of a former value and the slow network now use `RequireFailure`. The others depend on a race, or on the kernel's version. `TestKnownBugMountKilledWithWatchdogHangs` and `TestKnownBugStalledInvisibleOpenReachesFormerFile` showed their bug in none of eight runs. | Runs |
+
+### The tests that the switch to objects deleted
+
+c6f58a9e deleted 143 tests whose names did not return. The reviewer read those whose subject could still exist, and judged the others by their names and their entries in `bugs/`.
+Each deleted expected failure has its outcome in its entry. No restored test found a bug.
+
+| Deleted tests | Verdict |
+|---|---|
+| `RollbackAfterCrashShowsNoFormerContents`, `RollbackOfOpenFileIsDetected` | **Restored.** A write to such a file now succeeds, since it reads no object. The lost bytes still give `EIO`. |
+| `RootAtXattrLimitCanBeMountedAndRestored`, `RootAtXattrNameLimitCanBeMountedAndRestored` | **Restored** as one test. |
+| `RestoresXattrIsNeitherListedNorWritable` | **Restored** as `TestStoreXattrsAreNeitherListedNorWritable`. |
+| `APIExtensionKeepsWritesOfRunningMount` | **Restored.** The writer syncs, since its writes are now buffered. |
+| `CloseReleasesLocksOfInheritedDescriptor` | **Restored** in `lockfile`. It fails without the unlock. |
+| `ReclaimerWaitsForMissingStorage` | **Restored** as `TestGarbageOutlastsAnAbsentDataDirectory`. |
+| The first scenario of `InvisibleFaultAfterCapabilityReadKeepsOtherWrites`, whose name stayed | **Restored** as `TestInvisibleFaultAfterCapabilityReadWithBufferKeepsOtherWrites`. Its later `ftruncate` now gets `EINTR` once. |
+| `PausedMountKeepsUnlinkedFiles` | **A weaker promise, not restorable.** After 90 s of a pause, such a file could still be changed. Now each change gives `ESTALE`, as docs/mount.md says. |
+| `PartialWriteReportsItsCount`, `FailedTruncationLeavesNoFormerBytes` | Another result: a write is buffered, and a truncation needs no storage. `TestFullStorageFailsCloseAndKeepsTheFile`, `TestInterruptedTruncationLeavesNoFormerBytes`. |
+| `DeferredWritebackKeepsLaterWrites`, `DeferredWritebackSurvivesAllocation` | Cases of `TestDeferredWritebackIsMergedWithOtherMounts`. |
+| `SizeChangeDoesNotHideLostContentFile` | In `TestDamagedObjectFailsRead`. The truncation succeeds, and the read fails. |
+| `SizeExtensionHidesWritesOfKilledMount`, `APIExtensionHidesAbandonedWrites` | Cases of `TestExtensionShowsNoWritesOfKilledMount`. |
+| The fences of size commits, `StoredWriteReportsUnknownOutcome`, `FsyncCoversFirstWriteOfOtherMount` | `TestChangeInTransitDoesNotUndoTheRetry`, `TestSynchronousWriteReportsUnknownOutcome`, `TestPowerLossAtEachStepOfAnUploadLosesNothing`. |
+| The ownership, copies and ids of a store; `fsck` of contents; `ShutdownWaitsForSlowSync`; `StoppedMountDoesNotBlockReclamation` | The tests of `contents/storage`, `datadirectory_test.go` and `fsck_test.go`, `TestTerminationWaitsForSlowUpload`, `TestStoppedCollectorsAreReplaced`. |
+| The times and clocks of content files, writes beside a mount of the first release, the size lock, the change log, pins, and leftover content files | Their subject is deleted. |
+
+Another 115 names of `1bb32ed` are gone. By their names, most tested leases or name filters, or were expected failures. Their bodies were not read.

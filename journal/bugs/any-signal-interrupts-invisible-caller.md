@@ -27,3 +27,7 @@ In an outage, SIGKILL takes up to 10 s for such a caller.
 ## Test
 
 `TestSignalOutsideThePIDNamespaceOutlastsFailover`, `TestKnownBugAnySignalInterruptsOutsideThePIDNamespace`.
+
+## Outcome
+
+Still open. c6f58a9e replaced the expected failure with `TestAnySignalInterruptsInvisibleCallInOutage`, which asserts the `EINTR`.

@@ -22,3 +22,7 @@ deletes a named file. A count of repairs in the inode would change the format.
 ## Test
 
 `TestKnownBugChangingOrphanIsNotLinked`.
+
+## Outcome
+
+Fixed in 229d1579: `TestChangingOrphanGetsEveryMissingName`.

@@ -28,3 +28,7 @@ One more `open` per reclaimed file, and one per mount every 2 s.
 ## Test
 
 `TestReclaimerWaitsForMissingStorage`, `TestStoppedMountDoesNotBlockReclamation`, `TestKnownBugDeletedFileSystemKeepsContents`
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): [collectors](../garbage-collection.md) replace the reclaimer (`TestGarbageOutlastsAnAbsentDataDirectory`, `TestStoppedCollectorsAreReplaced`). For `fs delete`, see [its entry](deleted-file-system-keeps-contents.md).

@@ -31,3 +31,7 @@ Two reads of up to 64 KiB per commit, and per open of a restored file. About 7 m
 ## Test
 
 `TestCopyWithEarlierTimeShowsNoLaterBytes`; `TestKnownBugOverwriteDuringCopyIsMissed` for what is open.
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): a dump names its objects, which a later write does not change (`TestBackupBesideWritersRestoresCommittedVersions`).

@@ -24,3 +24,7 @@ None.
 ## Test
 
 `TestKnownBugCopyWithoutCreationTimesIsRefused`
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): the check of creation times is deleted. A loaded file system of an earlier release needs the consent of the operator (`TestLoadedFileSystemNeedsConsent`).

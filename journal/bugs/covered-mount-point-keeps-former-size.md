@@ -24,3 +24,7 @@ None.
 ## Test
 
 `TestKnownBugCoveredMountPointKeepsFormerSize`.
+
+## Outcome
+
+Fixed in c6f58a9e: `TestLockLowersKernelSizeOfCoveredMount`. The fix needs a mount that runs as root.

@@ -24,3 +24,7 @@ None.
 ## Test
 
 `TestKnownBugDeletedFileSystemKeepsContents`.
+
+## Outcome
+
+The contents still stay, by design. Since c6f58a9e, `gc --deleted-file-system` frees them, and `fs delete` names that command (`TestDeletionNamesTheCommandThatFreesTheContents`).

@@ -60,3 +60,7 @@ to its peers and serves after one heartbeat. Each read from a peer also reads th
 `TestDiscardedReplicasDoNotServeWithoutManagers`, `TestRestartedDiscardedReplicasDoNotServeInIsolation`,
 `TestCutOffDiscardedReplicasDoNotServe`, `TestPausedDiscardedReplicasDoNotServe`, `TestPausedServersServeWithoutManagers` and
 `TestRestartedServersServeWithoutManagers`. `TestKnownBugIsolatedDiscardedReplicasServe` shows the remainder.
+
+## Outcome
+
+Fixed in c36e53f1: `TestRecoveryRefusesWhileADiscardedServerMayRun`. A recovery now relies on [the operator's declaration](../operator-declarations.md) of each absent server, so a false one can still lose data.

@@ -22,3 +22,7 @@ kernel does not report the outcome of a move, so that flag can also stay set aft
 ## Test
 
 `TestKnownBugDotDotAfterFailedMoveReachesFormerParent`.
+
+## Outcome
+
+Fixed in c6f58a9e: `TestDotDotAfterFailedMoveDoesNotReachFormerParent`.

@@ -25,3 +25,7 @@ For callers other than root, such a request reads `/proc`, and such a chown also
 ## Test
 
 `TestChownWithoutIDsNeedsOwnershipToClearSetIDBits`, `TestKnownBugInvisibleEmptyChownSucceeds`.
+
+## Outcome
+
+Still open while the file is open for writing. c6f58a9e made its test an ordinary one that accepted this behaviour. It is an expected failure again: `TestKnownBugInvisibleEmptyChownSucceeds`.

@@ -42,3 +42,7 @@ beside the first release's program:
 
 It was discarded, also since NFSv3 has no such attributes. Committing the crashed mount's bytes instead was rejected without a trial: a program
 that reads the size and then appends the rest, as a resumed download does, would store some bytes twice.
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): no content file is written any more, and [an upgrade](../contents-upgrade.md) excludes the mounts of earlier releases (`TestUpgradeExcludesTheMountsOfTheRelease`).

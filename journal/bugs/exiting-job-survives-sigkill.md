@@ -27,3 +27,7 @@ Such a job's last writes can become visible after it has ended.
 ## Test
 
 `TestTerminatedJobExitsDuringOutage`, `TestKnownBugExitingJobSurvivesKill`
+
+## Outcome
+
+Still open. c6f58a9e replaced the expected failure with `TestExitingJobWaitsForItsCommit`, which asserts the wait.

@@ -22,3 +22,7 @@ a record of the inode after the session has expired.
 ## Test
 
 `TestKnownBugCopyOfExpiredInodeIsIncomplete`.
+
+## Outcome
+
+Fixed in c6f58a9e: `TestPausedMountReadsItsExpiredFilesAndRefusesChanges`.

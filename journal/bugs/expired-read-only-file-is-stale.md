@@ -28,3 +28,7 @@ Two more reads in the removal of a file that is open only for reading.
 ## Test
 
 `TestPausedMountKeepsUnlinkedFiles`, `TestKnownBugCopyOfExpiredInodeIsIncomplete`.
+
+## Outcome
+
+Still open, and wider since c6f58a9e, which deleted the copies of inodes: after the expiry every such file can be read, but each change gives `ESTALE` (`TestPausedMountReadsItsExpiredFilesAndRefusesChanges`).

@@ -34,3 +34,7 @@ None.
 ## Test
 
 `TestKnownBugExtensionBesideWriterShowsAbandonedWrites`
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): no extent names an uncommitted write (`TestExtensionShowsNoWritesOfKilledMount`).

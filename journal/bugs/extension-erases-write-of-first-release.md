@@ -32,3 +32,7 @@ Abandoned writes from the last 10 ms before the extension stay, or from its seco
 ## Test
 
 `TestAPIExtensionKeepsUncommittedWriteOfFirstRelease`; `TestKnownBugFasterStorageClockShowsAbandonedWrites` for what is open.
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): no content file is written any more, and [an upgrade](../contents-upgrade.md) excludes the mounts of earlier releases (`TestUpgradeExcludesTheMountsOfTheRelease`).

@@ -37,3 +37,7 @@ A real `ftruncate` without a probe [can fail](truncation-after-failed-write-is-i
 `TestFailedAsynchronousWriteKeepsOtherWrites`, `TestInvisibleAsynchronousFaultKeepsOtherChanges`,
 `TestInvisibleAsynchronousFaultAfterFallocateKeepsOtherWrites`, `TestInvisibleFaultAfterCapabilityReadKeepsOtherWrites`;
 `TestKnownBugInvisibleFaultAfterProbeTruncates` for what is open.
+
+## Outcome
+
+Fixed in c6f58a9e: `TestInvisibleFaultAfterCapabilityReadKeepsOtherWrites`. That test has the scenario of the known bug.

@@ -33,3 +33,7 @@ None.
 ## Test
 
 `TestKnownBugRewriteOfFirstReleaseFileDuringCopyIsMissed`
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): no content file is written any more, and [an upgrade](../contents-upgrade.md) excludes the mounts of earlier releases (`TestUpgradeExcludesTheMountsOfTheRelease`).

@@ -26,3 +26,7 @@ None.
 ## Test
 
 `TestSeekFindsHolesAndSkipsNoData`, `TestKnownBugBlockCountIncludesHoles`.
+
+## Outcome
+
+Fixed in c6f58a9e: `TestSparseFileStaysSparseInCopy`.

@@ -22,3 +22,7 @@ wait they acknowledged creates in that case, which were lost: `TestPausedDiscard
 ## Test
 
 `TestKnownBugInterruptedMajorityHasNoLeader`.
+
+## Outcome
+
+Fixed in e37b3f24: `TestInterruptedMajorityServesWithoutManagers`.

@@ -26,4 +26,4 @@ None.
 
 ## Test
 
-`TestInvisibleAppendMissesTruncation`.
+`TestKnownBugInvisibleAppendMissesTruncation`.

@@ -30,3 +30,7 @@ A plain write at such a size can get that `EINTR` too. Without the flag, either 
 ## What remains
 
 Such an append [can miss a truncation](invisible-append-misses-truncation.md).
+
+## Outcome
+
+The overwrite stays fixed. c6f58a9e replaced the expected failure of its cost with an ordinary test in `test/mount/differences_test.go`, which asserted the `EINTR`.

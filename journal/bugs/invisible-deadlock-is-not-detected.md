@@ -25,3 +25,7 @@ None.
 ## Test
 
 `TestKnownBugInvisibleDeadlockIsNotDetected`.
+
+## Outcome
+
+Still open. c6f58a9e made its test an ordinary one that accepted this behaviour. It is an expected failure again: `TestKnownBugInvisibleDeadlockIsNotDetected`.

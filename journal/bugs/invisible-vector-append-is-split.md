@@ -22,3 +22,7 @@ to 256 of the 1,024 vectors that a call may have.
 ## Test
 
 `TestKnownBugInvisibleVectorAppendIsSplit`.
+
+## Outcome
+
+Fixed in c6f58a9e, up to 256 vectors: `TestInvisibleVectorAppendIsWhole`. Beyond that it is still open: `TestKnownBugInvisibleVectorAppendIsSplit` now has 1,024.

@@ -20,3 +20,7 @@ Or the deletion could need a majority of every partition, but then a file system
 ## Test
 
 `TestKnownBugIsolatedServersServeDeletedFileSystem`.
+
+## Outcome
+
+Fixed in 430854c3: `TestDeletionWaitsForIsolatedServers`.

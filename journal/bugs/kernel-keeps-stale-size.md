@@ -38,3 +38,7 @@ The kernel computes the offset after an append from its own size. Without a lock
 A reply to a WRITE has no offset, and `lseek(SEEK_CUR)` sends no request. One attempt raised the kernel's size and returned `EINTR`, so
 that the call would be repeated with the right offset. stdio does not repeat it: of two `seq` commands that appended 300 lines each, one
 failed and 300 lines were missing. It was discarded.
+
+## Outcome
+
+The offset is still open. c6f58a9e made its test an ordinary one that accepted this behaviour. It is an expected failure again: `TestKnownBugOffsetAfterAppend`.

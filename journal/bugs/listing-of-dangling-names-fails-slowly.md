@@ -21,3 +21,7 @@ an independent test, and is not applied.
 ## Test
 
 `TestKnownBugListingOfDanglingNamesFailsSlowly`.
+
+## Outcome
+
+Fixed in 229d1579: `TestListingOfDanglingNamesStopsAtTheFirst`.

@@ -21,3 +21,7 @@ does not know of a move beforehand, so links in every directory would take more 
 ## Test
 
 `TestKnownBugNestedSymlinkReachesFormerParent`.
+
+## Outcome
+
+Fixed in c6f58a9e: `TestDotDotAfterSymlinkInMovedDirectory`. The call gives `ESTALE`. The manual names a remainder for `O_PATH`, which two paths with nested links did not show.

@@ -30,3 +30,7 @@ None.
 ## Test
 
 `TestKnownBugNoCopyOfBusyDataDirectoryMatchesDump`
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): a dump names its objects, which a later write does not change (`TestBackupBesideWritersRestoresCommittedVersions`).

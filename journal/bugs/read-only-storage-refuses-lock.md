@@ -23,3 +23,7 @@ None.
 ## Test
 
 `TestKnownBugReadOnlyStorageRefusesLock`.
+
+## Outcome
+
+Still open, and wider since c6f58a9e: every file that no writable mount has locked gives `ENOLCK` (`TestReadOnlyStorageHasOnlySharedLocksOfFilesThatWereLocked`).

@@ -22,3 +22,7 @@ deletions](full-disks-block-deletion.md).
 ## Test
 
 `TestKnownBugRebuildUndoesRecentDrain`.
+
+## Outcome
+
+Fixed in 430854c3: `TestRebuildKeepsAnAcknowledgedChange`.

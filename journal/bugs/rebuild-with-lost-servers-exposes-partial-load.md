@@ -22,3 +22,7 @@ would not cover a survivor that was down then.
 ## Test
 
 `TestKnownBugRebuildWithLostServersExposesPartialLoad`.
+
+## Outcome
+
+Fixed in 430854c3: `TestRebuildWithLostServersHidesAPartialLoad`.

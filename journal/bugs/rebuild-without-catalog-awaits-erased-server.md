@@ -21,3 +21,7 @@ check against old disks, so it needs fault tests.
 ## Test
 
 `TestKnownBugRebuildWithoutCatalogAwaitsErasedServer` checks the rebuilt state.
+
+## Outcome
+
+Fixed in 430854c3: `TestRebuildWithoutCatalogRetiresAnErasedStore`.

@@ -20,3 +20,7 @@ first release stops, and such a replica would ignore a fence outside the log. No
 ## Test
 
 `TestKnownBugRecoveryIsRefusedDuringUpgrade`. `TestRecoveryWaitsForTheEndOfTheUpgrade` follows the steps.
+
+## Outcome
+
+Mechanism replaced in c36e53f1: the managers raise cluster version 1 at once, so that refusal is deleted.

@@ -31,3 +31,7 @@ None.
 ## Test
 
 `TestKnownBugRecoveryShowsLaterContents`, which sets the survivor's inode through the Go API.
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): the former extents of an inode name its former bytes. No test has this scenario; `TestRestoredClusterShowsItsOwnContents` has the same rollback of the metadata.

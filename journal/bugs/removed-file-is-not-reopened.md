@@ -23,3 +23,7 @@ None.
 ## Test
 
 `TestKnownBugRemovedFileIsNotReopened`.
+
+## Outcome
+
+Fixed in c6f58a9e, for reading: `TestRemovedFileIsReopenedForReading`. A write still gives `ESTALE`, as for every removed file that no mount retains.

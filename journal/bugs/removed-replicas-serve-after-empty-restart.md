@@ -25,3 +25,7 @@ may be on a server that was added later.
 ## Test
 
 `TestKnownBugRemovedReplicasServeAfterEmptyRestart`.
+
+## Outcome
+
+Fixed in c36e53f1: `TestEmptyRestartNeedsAnErasedMajority`. It relies on [the operator's declaration](../operator-declarations.md) that those disks are erased.

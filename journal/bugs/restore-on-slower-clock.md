@@ -32,3 +32,7 @@ None.
 ## Test
 
 `TestRestoreOnSlowerClockShowsNoLaterBytes`; `TestKnownBugSecondCopyOnSlowerClockShowsLaterBytes` for what is open.
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): a read checks the name and the checksums of an object, and no time of the storage.

@@ -30,3 +30,7 @@ One `stat` per truncation.
 ## Test
 
 `TestRestoreKeepsCommitsJustBeforeCut`; `TestKnownBugRestoreRefusesLastCommitOfFirstRelease` for what is open.
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): no content file is written any more, and [an upgrade](../contents-upgrade.md) excludes the mounts of earlier releases (`TestUpgradeExcludesTheMountsOfTheRelease`).

@@ -33,3 +33,7 @@ None.
 ## Test
 
 `TestKnownBugRestoredClusterShowsLaterContents`, for the later bytes; `TestKnownBugRunningMountOverwritesRestoredCluster`.
+
+## Outcome
+
+Fixed in c6f58a9e, by immutable objects and generations: `TestRestoredClusterShowsItsOwnContents`, `TestRunningMountCannotChangeNewFileOfRestoredCluster`.

@@ -29,3 +29,7 @@ None.
 ## Test
 
 `TestKnownBugRollbackWithinOneTimestampIsMissed`
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): a file whose objects a rollback has removed gives `EIO` (`TestRollbackAfterCrashShowsNoFormerContents`).

@@ -29,7 +29,7 @@ Each of those requests also probed the followers, which then confirmed and commi
 | 3 | A registration without an answer fails no edge. |
 | 4 | One call of a client walks at a time. The others wait for that turn for 0.25 to 4 s, and then try their hints again. |
 
-A dial also gets its 4 s again once the listener has answered, since admission can take 3 of them. That change has no test and no measurement of its own.
+A dial also gets its 4 s again once the listener has answered, since admission can take 3 of them. That change has no measurement of its own. Its test is `TestDialTimeoutRestartsAtEachReplyOfTheListener`.
 
 The costs: a call that waits for a shared lookup can fail after half its timeout, or after one and a half. Concurrent calls through a missing directory take one more round trip. While an ancestor's partition cannot commit, a client completes one cold call per walk.
 

@@ -21,3 +21,7 @@ know.
 ## Test
 
 `TestKnownBugSecondRebuildInUpgradeUndoesDeletion`.
+
+## Outcome
+
+Fixed in 430854c3: `TestSecondRebuildKeepsADeletionFromClusterVersion1`.

@@ -28,3 +28,7 @@ None.
 ## Test
 
 `TestKnownBugInvisibleSetxattrStalls`.
+
+## Outcome
+
+Still open. c6f58a9e replaced the expected failure with `TestInvisibleSetxattrAfterOtherAppendEnds`, which accepts the wait.

@@ -34,3 +34,7 @@ None.
 ## Test
 
 `TestKnownBugShortContentFileReadsAsZeros`
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): a short object gives `EIO` (`TestDamagedObjectFailsRead`). A content file of an earlier release still has no recorded length.

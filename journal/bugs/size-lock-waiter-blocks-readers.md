@@ -29,3 +29,7 @@ Each waiting write can delay the other calls by 250 ms.
 If the healthy mount has uncommitted writes to the file, its `open` and `stat` need their commit, and so the size lock.
 `rename` and `unlink` wait in the kernel, for the inode lock that the write holds.
 `TestKnownBugSizeLockWaiterBlocksRename` shows that.
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): the size lock is deleted (`TestMountThatStallsInCommitBlocksNoOtherMount`).

@@ -25,3 +25,7 @@ A connection on a second mount fails.
 ## Test
 
 `TestSQLiteIndexIsLockedByOneMount`, `TestKnownBugSQLiteWALCoversOneMount`.
+
+## Outcome
+
+The loss stays fixed, and the second mount is still refused (`TestSQLiteIndexIsLockedByOneMount`). c6f58a9e deleted the expected failure of that refusal.

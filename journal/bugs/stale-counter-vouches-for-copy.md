@@ -36,3 +36,7 @@ A copied cluster that is behind its original on the same machine starts as after
 ## Test
 
 `TestCounterOfAFormerPathDoesNotVouchForItsCopy`. `TestKnownBugCopyOnFormerMachineVotes` shows the remainder.
+
+## Outcome
+
+Fixed in e37b3f24: `TestMovedStoreAcceptsNoConfirmation`, `TestPeerSyncsTheSequenceOfARebootedStoreBeforeItAnswers`. Cloned or absent machine ids [defeat the first](../disk-confirmation.md#a-copy-on-the-former-machine).

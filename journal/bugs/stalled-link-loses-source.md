@@ -40,3 +40,7 @@ runs before the removal gets its reply.
 
 Failing the check of the source instead did not work: `may_linkat` ignores that error. That check also waited for 5 s for the child process, which needed the lock of
 the root that the link held. It no longer waits. `TestLinkBesideRemovalOfRemoteLinkKeepsItsSource`.
+
+## Outcome
+
+Fixed in c6f58a9e: `TestInvisibleLinkBesideWritesKeepsItsSource`.

@@ -27,3 +27,7 @@ None.
 ## Test
 
 `TestUnfinishedTransactionBlocksOnlyTheStatOfItsDirectory`, `TestKnownBugStatWaitsForTransactionOfAncestor`.
+
+## Outcome
+
+Still open. c6f58a9e replaced the expected failure with `TestStatThroughDotDotWaitsForTransactionOfAncestor`, which asserts the wait.

@@ -26,3 +26,7 @@ None.
 ## Test
 
 `TestKnownBugStoppedClockExtendsLeaderLease`.
+
+## Outcome
+
+Mechanism replaced in 05017bab: [a confirmation by one follower](../read-confirmation.md) replaces leader leases (`TestLeaderWithAStoppedClockServesNoStaleRead`).

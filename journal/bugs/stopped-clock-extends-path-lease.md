@@ -31,3 +31,7 @@ None.
 ## Test
 
 `TestKnownBugStoppedClockExtendsPathLease`.
+
+## Outcome
+
+Mechanism replaced in 70ba3f21, which deleted the leases of the path cache. [Checked paths](../checked-paths.md) use no clock.

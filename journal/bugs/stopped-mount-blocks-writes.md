@@ -21,3 +21,7 @@ it, but would also detach every program's lock, and the descriptors of mounts of
 ## Test
 
 `TestKnownBugStoppedMountBlocksWrites`.
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): the size lock is deleted (`TestMountThatStallsInCommitBlocksNoOtherMount`).

@@ -48,7 +48,7 @@ or until FORGET. What differs is what the waiting request does:
 Failing every such GETATTR would have broken `fchmod` followed by `fsetxattr` beside an appender, in programs that map nothing. A reply with the former size would
 be a stale `stat`. A reply that the kernel does not store would still lose stores to the last page.
 
-`TestLockKeepsSizeBesideStarvedInvisibleTruncation`, `TestInvisibleSetxattrOfMappedFileLosesNoStore`. The refusal of a READ has no test.
+`TestLockKeepsSizeBesideStarvedInvisibleTruncation`, `TestInvisibleSetxattrOfMappedFileLosesNoStore`. `TestPageReadIsRefusedUntilAnOvertakenChangeHasExpired` tests the refusal of a READ, without a kernel.
 
 ## The fix for a covered mount point
 

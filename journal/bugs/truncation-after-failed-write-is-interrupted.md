@@ -30,3 +30,7 @@ After `fallocate`, or a cached write before Linux 6.6, the inode has `S_NOSEC` u
 probe. A concurrent write also cancels a probe, since it could be the write's own. The requests then equal those of a failed write. So a
 truncation to the kernel's size fails once with `EINTR` if another mount has extended the file, and with `ESTALE` until a `stat` if it has
 shrunk it. `TestKnownBugInvisibleTruncationAfterFallocateIsInterrupted` shows that.
+
+## Outcome
+
+Still open. c6f58a9e replaced the expected failure with `TestInvisibleTruncationToFormerSizeIsInterruptedOnce`, which asserts the `EINTR`.

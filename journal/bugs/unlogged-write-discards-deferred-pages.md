@@ -27,3 +27,7 @@ None.
 ## Test
 
 `TestKnownBugUnloggedWriteDiscardsDeferredWriteback`.
+
+## Outcome
+
+Mechanism replaced in c6f58a9e, by [immutable objects](../mount-on-immutable-objects.md): the change log is deleted, and a write-back compares extents (`TestDeferredWritebackIsMergedWithOtherMounts`).
