@@ -85,7 +85,7 @@ func TestFirstAttemptThatArrivesAfterItsResendHasNoEffect(t *testing.T) {
 		f.reconnect(m)
 		require.NoError(t, <-result)
 		require.Equal(t, "a,b,", f.readCommitted())
-		f.commit(f.open(f.observer), "c,", 2) // The partition would otherwise refuse a second use of the object.
+		f.commit(f.open(f.observer), "c,", 2)                       // The partition would otherwise refuse a second use of the object.
 		for _, delay := range []time.Duration{0, sessionLifetime} { // The session of the resend expires too.
 			time.Sleep(delay)
 			for _, recorded := range inTransit {
