@@ -243,7 +243,7 @@ An independent reviewer, a model, which had written none of these tests.
 | `FuzzReadHello` | It no longer compared the version with its input. | **Weaker, restored** for a hello that has a version, and its seed has one. The former comparison was wrong for a hello without it. | Runs |
 | `TestExistingClusterIsCheckedWithoutFaults` | It runs for 8 s instead of 1 s. | As strict: it has the same assertions, and injects no fault. | Reading |
 | `TestIncompleteSnapshotIsNotDumped` | It avoids the root's partition. | As strict. The root's share has the snapshot's name, so its deletion is another case. | Reading |
-| The expected failures | Most passed with either outcome. | **Partly restored.** The overflow of inode numbers, the padding of a mapping, the store of a former value and the slow network now use `RequireFailure`. The others depend on a race, or on the kernel's version. `TestKnownBugMountKilledWithWatchdogHangs` and `TestKnownBugStalledInvisibleOpenReachesFormerFile` showed their bug in none of eight runs. | Runs |
+| The expected failures | Most passed with either outcome. | **Partly restored.** The overflow of inode numbers, the padding of a mapping, the store of a former value, and those in virtual time that showed their bug in every run now use `RequireFailure`. The others depend on a race, or on the kernel's version. `TestKnownBugMountKilledWithWatchdogHangs` and `TestKnownBugStalledInvisibleOpenReachesFormerFile` showed their bug in none of eight runs. | Runs |
 
 ### The tests that the switch to objects deleted
 
