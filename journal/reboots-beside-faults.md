@@ -2,7 +2,7 @@
 
 ## Problem
 
-Testers found six cases in which a majority was up, no disk was old, and the [protection against old disks](peer-fences.md) still waited for an operator. Five are fixed. The sixth
+Testers found six cases in which a majority was up, no disk was old, and the [protection against old disks](peer-fences.md) still waited for an operator. Four are fixed, and the failed start in part. The sixth
 [cannot be](bugs/lost-server-still-awaited.md). X is the server that starts, Y a peer that is down, and Z one that is up.
 
 ## A start that fails
@@ -12,9 +12,11 @@ Testers found six cases in which a majority was up, no disk was old, and the [pr
 | Write a new record at each stop | A disk that was old at the first start would get a record that nobody has claimed. It also misses a kill. |
 | Write nothing before the claim is decided | The replicas must write to catch up from their peers while the managers are down. |
 | Resume the claim after a reboot too | The failed starts raise the sequence of a restored disk past what its witnesses know. |
-| **Resume the claim if the counter vouched at the first start** | Chosen. Such a disk is as current as after a kill, which needs no catch-up at all. |
+| Resume the claim if the counter vouched at the first start | Built in 07c4cfb6, and removed. Such a disk seemed as current as after a kill. But each failed start raises its sequence, so [a copy on a former machine lost writes](bugs/copy-resumes-claim.md). |
+| Resume it under the start sequence of the first run | Not built. No witness could then detect a virtual machine that is restored with its memory to a time between two starts. |
+| The managers refuse a claim once they have seen another run | Not built. They need not see a run that catches up from its peers. |
+| **Leave it to the peer fence** | Chosen. With [no handover](#a-planned-handover) to void its record, it covers the tester's case. [The rest is open](bugs/second-restart-stops-partition.md). |
 
-The first start stores a random claim id in the record. The id is valid only beside the counter, and a start without one erases it before it sets the counter.
 Working this out showed [a loss of data](bugs/backup-wins-unused-claim.md) in the existing rule.
 
 ## A disk that is full or stalled
@@ -66,14 +68,27 @@ members do not change, and only two of the peers have fences with X. States are 
 | Five voters, two terms, with term fences | 7.8 million | None |
 | Four voters, two terms, with stalls; with term fences | 3.2 and 1.9 million | None |
 | Three voters, two terms, with stalls and any backup | 2.4 million | None |
-| Claims, five starts | 1.4 million | None |
+| Claims with resumption, one machine, five starts | 1.4 million | None |
 
 It caught 12 of 13 planted flaws, such as one record for two silent voters, a record of another term, a stalled leader that hides its unsynced entry, and a claim id that outlasts a reboot. The other, answers that form no quorum with X,
 gave no violation in these searches, and the rule stays. Random walks missed two planted flaws in 300,000 walks each, and were dropped as evidence.
 
+The model of claims had one machine, which hid a loss. A third model has two, each with a state directory and a counter, and the managers and both peers as witnesses. In the searches with a move,
+the former machine starts again only after the new one has acknowledged a write.
+
+| Search | Resumption | A claim beside a counter lasts without a quorum | Neither (the present rules) |
+|---|---|---|---|
+| One machine and a backup, six starts | | | None in 1.4 million states |
+| A move that the managers see, seven starts | The tester's loss | None | None in 7.3 million |
+| A move that they need not see, after a clean stop or a failed start | | A loss | None in 6.9 million |
+| The same, also after a kill | | | A loss |
+
+The last loss, and those of a former machine that runs between the copy and the move, need a copy that its counter vouches for, and whose unwitnessed frames outnumber the witnessed ones of the new machine. Restarts no longer add to
+them without bound, and a test of the last row loses nothing, since a real catch-up writes several frames. Closing it takes a sequence that names the machine, or a moved store that waits for the managers' leader, which would block their rebuild.
+
 ## What remains
 
-- After a planned *reboot*, a start that passes the check of the disk and ends before its claim is accepted still loses the record. So does a reboot after a failed start. A peer fence covers both if Y has been down for 6 s.
+- A start that passes the check of the disk, and ends before the managers and a quorum have accepted it, loses the record. A peer fence covers that if Y has been down for 6 s.
 - A server whose disk is full is not fenced. If it loses power together with X and does not return, that is a loss within 6 s of the reboot.
 - A rebooted manager still waits for one whose disk is full, since nobody reads records for the managers' group.
 

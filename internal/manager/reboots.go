@@ -22,11 +22,10 @@ func (c *controller) isStarting(s *server) bool {
 	return !s.isLive && s.IsCurrent() && c.clock.Now() < s.startExpiry
 }
 
-// claimShutdown reports whether the sender of heartbeat is the first run that has started from its clean shutdown, or
-// resumes the claim of that run. It returns only once no other run can be. See journal/disk-confirmation.md.
+// claimShutdown reports whether the sender of heartbeat is the first run that has started from its clean shutdown. It
+// returns only once no other run can be. See journal/disk-confirmation.md.
 func (m *manager) claimShutdown(ctx context.Context, heartbeat *pb.ServerHeartbeat) (isFirst bool, err error) {
-	claim := &pb.ShutdownClaim{StoreId: heartbeat.Server.StoreId, Sequence: heartbeat.CleanShutdown.GetSequence(),
-		RunId: cmp.Or(heartbeat.CleanShutdown.GetClaimId(), heartbeat.RunId)}
+	claim := &pb.ShutdownClaim{StoreId: heartbeat.Server.StoreId, Sequence: heartbeat.CleanShutdown.GetSequence(), RunId: heartbeat.RunId}
 	m.mutex.Lock()
 	isUnclaimed := m.state.ShutdownClaims[claim.StoreId].GetSequence() < claim.Sequence && m.state.GetClusterVersion() >= schema.Version3
 	m.mutex.Unlock()

@@ -14,6 +14,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/platform/disk/memorydisk"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/replication/store"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
@@ -220,38 +221,67 @@ func (f rebootFixture) failStart(node *testcluster.Node, end func(*testcluster.N
 }
 
 // The other server has just failed, so no fence is recorded.
-func TestCleanShutdownSurvivesFailedStarts(t *testing.T) {
+func TestKnownBugFailedStartVoidsACleanShutdown(t *testing.T) {
 	runReboot(t, func(t *testing.T, f rebootFixture) {
 		f.second.Kill()
 		require.NoError(t, f.first.Stop())
 		f.failStart(f.first, func(node *testcluster.Node) { require.NoError(t, node.Stop()) })
 		f.failStart(f.first, (*testcluster.Node).Kill)
 		f.first.Start()
-		require.NoError(t, f.createFile("/file"))
+		knownbug.RequireFailure(t, "second-restart-stops-partition", f.createFile("/file"))
+		require.NoError(t, f.cluster.ConfirmDisks(f.second))
+		require.NoError(t, f.createFile("/confirmed"))
 	})
 }
 
-// The backup has the id with which a later run has won the claim.
-func TestBackupOfAFailedStartDoesNotServe(t *testing.T) {
-	runReboot(t, func(t *testing.T, f rebootFixture) {
-		restored, lagging := f.first, f.second
-		lagging.Kill()
-		require.NoError(t, restored.Stop())
-		f.failStart(restored, (*testcluster.Node).Kill)
-		backup, identity := restored.Disk.Clone(), readIdentity(t, restored)
-		restored.Start()
-		require.NoError(t, f.createFile("/acknowledged"))
-		f.leader.LosePower()
-		f.rollBack(restored, backup)
-		lagging.Start()
-		time.Sleep(time.Minute)
-		restored.Kill() // The next run has a counter.
-		restored.Start()
-		require.ErrorIs(t, f.statFile("/acknowledged"), client.ErrUnavailable)
-		require.Equal(t, identity, readIdentity(t, restored), "no witness has objected")
-		f.leader.Start()
-		require.NoError(t, f.statFile("/acknowledged"))
-	})
+// The counter of the former machine still matches its copy, and each start there may raise the sequence.
+func TestCopyOnFormerMachineDoesNotServeAfterRestarts(t *testing.T) {
+	stopNode := func(f rebootFixture) { require.NoError(f.t, f.first.Stop()) }
+	for name, test := range map[string]struct {
+		endRun func(rebootFixture)
+		// If isMoveUnreported is true, the managers get heartbeats only from the former machine. Otherwise that has no network.
+		isMoveUnreported bool
+	}{
+		"kill":            {endRun: func(f rebootFixture) { f.first.Kill() }},
+		"stop":            {endRun: stopNode},
+		"failed start":    {endRun: func(f rebootFixture) { stopNode(f); f.failStart(f.first, (*testcluster.Node).Kill) }},
+		"unreported move": {endRun: stopNode, isMoveUnreported: true},
+		"kill unreported": {endRun: func(f rebootFixture) { f.first.Kill() }, isMoveUnreported: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runReboot(t, func(t *testing.T, f rebootFixture) {
+				moved, lagging := f.first, f.second
+				test.endRun(f)
+				formerDisk, formerMachineID := moved.Disk, moved.MachineID
+				moved.Disk, moved.MachineID = formerDisk.Clone(), "another machine"
+				if test.isMoveUnreported {
+					moved.SkipManagerWitnesses = true
+					f.cutFromManagers(moved)
+				}
+				moved.Start()
+				time.Sleep(26 * time.Second)
+				lagging.Kill()
+				require.NoError(t, f.createFile("/acknowledged"))
+				runOnEach([]*testcluster.Node{moved, f.leader}, (*testcluster.Node).LosePower)
+				time.Sleep(time.Minute) // Its buffered heartbeats are lost.
+				f.cluster.Network.HealAll()
+				moved.Disk, moved.MachineID = formerDisk, formerMachineID
+				if !test.isMoveUnreported {
+					f.cluster.Network.Isolate(moved.Name)
+				}
+				for range 20 {
+					moved.Start()
+					time.Sleep(2 * time.Second)
+					require.NoError(t, moved.Stop())
+				}
+				f.cluster.Network.HealAll()
+				runOnEach([]*testcluster.Node{moved, lagging}, (*testcluster.Node).Start)
+				require.ErrorIs(t, f.statFile("/acknowledged"), client.ErrUnavailable)
+				f.leader.Start()
+				require.NoError(t, f.statFile("/acknowledged"))
+			})
+		})
+	}
 }
 
 // The run between the backup and the restore has voted without a claim, since all its peers answered. One of them is down, and

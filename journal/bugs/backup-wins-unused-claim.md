@@ -6,7 +6,7 @@ caught up from both peers, and committed a create with one of them. Both lost po
 The backup won the claim, which no run had made. The peer that had witnessed the lost run would have refused that start by its sequence. But the store was marked as caught up, and each restart raised its
 sequence, until the witness had no objection.
 
-Without a counter, an accepted claim now outlasts the run only in groups of which a quorum has accepted that run's connection. Each quorum has a witness of any run that voted without a claim.
-The cost: a server that is restarted again after a planned reboot, before it has met such a quorum, catches up as after a power loss.
+An accepted claim now outlasts the run only in groups of which a quorum has accepted that run's connection. Each quorum has a witness of any run that voted without a claim.
+The cost: a server that is restarted again after a clean stop, before it has met such a quorum, catches up as after a power loss.
 
 Test: `TestBackupThatWinsAnUnusedClaimDoesNotServeAfterRestarts`.

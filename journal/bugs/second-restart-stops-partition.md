@@ -6,6 +6,9 @@ a wrong `tls-dir` did the same. The third run did not vote, so the partitions th
 The second run erased the record of the clean shutdown, and wrote no new one before every group had caught up. So the third run was treated as a reboot. The peer fence did not help, since the
 [handover](clean-stop-voids-peer-fence.md) of the first stop had raised the term.
 
-Later runs in the same boot now resume the claim of the record, and an accepted claim lasts without waiting for the replicas to load. See [the design](../reboots-beside-faults.md).
+The stop now skips that handover, so the fence holds, and an accepted claim lasts without waiting for the replicas to load.
 
-Tests: `TestSecondRestartKeepsAPartitionAvailable`, `TestCleanShutdownSurvivesFailedStarts`, `TestAcceptedClaimLastsBeforeTheReplicaHasLoaded`, `TestBackupOfAFailedStartDoesNotServe`, `TestClaimIsResumedOnlyInItsBoot`.
+Open: without a record of a fence, as within 6 s of the peer's loss, the third run still waits. Resuming the claim ended that wait, but [lost writes](copy-resumes-claim.md) and was removed.
+See [the options](../reboots-beside-faults.md#a-start-that-fails).
+
+Tests: `TestSecondRestartKeepsAPartitionAvailable`, `TestAcceptedClaimLastsBeforeTheReplicaHasLoaded`, `TestKnownBugFailedStartVoidsACleanShutdown`.

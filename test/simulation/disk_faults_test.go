@@ -189,6 +189,10 @@ func (f *fault) rollBackCleanStop() {
 	}
 	restored := f.acquireFrom(f.cluster.Servers())
 	f.stopCleanly(restored)
+	if f.random.IntN(3) == 0 {
+		f.returnToFormerMachine(restored)
+		return
+	}
 	backups := []*memorydisk.Disk{restored.Disk.Clone()}
 	for range f.random.IntN(3) {
 		f.runFailedStart(restored)
@@ -213,6 +217,26 @@ func (f *fault) rollBackCleanStop() {
 		for range f.random.IntN(4) {
 			f.runFailedStart(restored)
 		}
+	})
+}
+
+// returnToFormerMachine moves a stopped server to another machine after a failed start, and later starts the copy that has
+// remained, beside its counter. The padding stands for many more failed starts.
+func (f *fault) returnToFormerMachine(moved *testcluster.Node) {
+	f.cluster.Network.Isolate(moved.Name)
+	moved.Start()
+	time.Sleep(2 * time.Second)
+	moved.Kill()
+	f.cluster.Network.Rejoin(moved.Name)
+	formerDisk, formerMachineID := moved.Disk, moved.MachineID
+	moved.Disk, moved.MachineID = formerDisk.Clone(), formerMachineID+"-successor"
+	moved.Start()
+	time.Sleep(5 * time.Second)
+	f.loseWrites([]*testcluster.Node{moved}, func(*testcluster.Node) {
+		f.allowQuarantine(moved)
+		moved.LosePower()
+		moved.Disk, moved.MachineID = formerDisk, formerMachineID
+		f.hideRollback(moved.Disk)
 	})
 }
 

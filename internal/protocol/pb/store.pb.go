@@ -730,12 +730,7 @@ type CleanShutdown struct {
 	// The store's sequence before this record.
 	Sequence uint64 `protobuf:"varint,1,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The highest term of the managers that the store had seen.
-	ManagerTerm uint64 `protobuf:"varint,2,opt,name=manager_term,json=managerTerm,proto3" json:"manager_term,omitempty"`
-	// From cluster version 4. It allows claim_id.
-	IsClaimResumable bool `protobuf:"varint,3,opt,name=is_claim_resumable,json=isClaimResumable,proto3" json:"is_claim_resumable,omitempty"`
-	// Not 0 once a run has started from this record beside a counter that vouched for the disk. Until the store has caught up,
-	// each run in that boot claims with this id in place of its own. The record is void afterwards.
-	ClaimId       uint64 `protobuf:"fixed64,4,opt,name=claim_id,json=claimId,proto3" json:"claim_id,omitempty"`
+	ManagerTerm   uint64 `protobuf:"varint,2,opt,name=manager_term,json=managerTerm,proto3" json:"manager_term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -780,20 +775,6 @@ func (x *CleanShutdown) GetSequence() uint64 {
 func (x *CleanShutdown) GetManagerTerm() uint64 {
 	if x != nil {
 		return x.ManagerTerm
-	}
-	return 0
-}
-
-func (x *CleanShutdown) GetIsClaimResumable() bool {
-	if x != nil {
-		return x.IsClaimResumable
-	}
-	return false
-}
-
-func (x *CleanShutdown) GetClaimId() uint64 {
-	if x != nil {
-		return x.ClaimId
 	}
 	return 0
 }
@@ -857,12 +838,10 @@ const file_store_proto_rawDesc = "" +
 	"\fknown_stores\x18\x06 \x03(\v2\x15.rangefs.StoreAddressR\vknownStores\"S\n" +
 	"\x10DiskConfirmation\x12\x15\n" +
 	"\x06run_id\x18\x01 \x01(\x06R\x05runId\x12(\n" +
-	"\x10silent_store_ids\x18\x02 \x03(\x04R\x0esilentStoreIds\"\x97\x01\n" +
+	"\x10silent_store_ids\x18\x02 \x03(\x04R\x0esilentStoreIds\"N\n" +
 	"\rCleanShutdown\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12!\n" +
-	"\fmanager_term\x18\x02 \x01(\x04R\vmanagerTerm\x12,\n" +
-	"\x12is_claim_resumable\x18\x03 \x01(\bR\x10isClaimResumable\x12\x19\n" +
-	"\bclaim_id\x18\x04 \x01(\x06R\aclaimIdB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
+	"\fmanager_term\x18\x02 \x01(\x04R\vmanagerTermB?Z=github.com/mulberry-render-works/rangefs/internal/protocol/pbb\x06proto3"
 
 var (
 	file_store_proto_rawDescOnce sync.Once

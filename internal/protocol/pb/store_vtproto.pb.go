@@ -279,8 +279,6 @@ func (m *CleanShutdown) CloneVT() *CleanShutdown {
 	r := new(CleanShutdown)
 	r.Sequence = m.Sequence
 	r.ManagerTerm = m.ManagerTerm
-	r.IsClaimResumable = m.IsClaimResumable
-	r.ClaimId = m.ClaimId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -654,12 +652,6 @@ func (this *CleanShutdown) EqualVT(that *CleanShutdown) bool {
 		return false
 	}
 	if this.ManagerTerm != that.ManagerTerm {
-		return false
-	}
-	if this.IsClaimResumable != that.IsClaimResumable {
-		return false
-	}
-	if this.ClaimId != that.ClaimId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1358,22 +1350,6 @@ func (m *CleanShutdown) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ClaimId != 0 {
-		i -= 8
-		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ClaimId))
-		i--
-		dAtA[i] = 0x21
-	}
-	if m.IsClaimResumable {
-		i--
-		if m.IsClaimResumable {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x18
-	}
 	if m.ManagerTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ManagerTerm))
 		i--
@@ -1646,12 +1622,6 @@ func (m *CleanShutdown) SizeVT() (n int) {
 	}
 	if m.ManagerTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ManagerTerm))
-	}
-	if m.IsClaimResumable {
-		n += 2
-	}
-	if m.ClaimId != 0 {
-		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3382,36 +3352,6 @@ func (m *CleanShutdown) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 					break
 				}
 			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsClaimResumable", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsClaimResumable = bool(v != 0)
-		case 4:
-			if wireType != 1 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClaimId", wireType)
-			}
-			m.ClaimId = 0
-			if (iNdEx + 8) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ClaimId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
-			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

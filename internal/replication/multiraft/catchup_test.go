@@ -436,7 +436,7 @@ func TestAcceptedClaimLastsBeforeTheReplicaHasLoaded(t *testing.T) {
 				c.createGroups(1, c.nodes...)
 				c.waitForCount(c.compactLog(stopped, 50), c.nodes...)
 				c.nodes[2].crash()
-				require.NoError(t, stopped.store.RecordCleanShutdown(1, true))
+				require.NoError(t, stopped.store.RecordCleanShutdown(1))
 				stopped.close()
 				if stopped.mayHaveOldDisk = true; !hasCounter {
 					stopped.disk = stopped.disk.Crash()
@@ -446,7 +446,7 @@ func TestAcceptedClaimLastsBeforeTheReplicaHasLoaded(t *testing.T) {
 				stopped.start()
 				stopped.host.Load().EndCatchUp()
 				time.Sleep(time.Second)
-				require.Equal(t, !hasCounter, stopped.store.NeedsCatchUp())
+				require.True(t, stopped.store.NeedsCatchUp(), "no peer has accepted this run")
 				c.network.Rejoin(stopped.name)
 				c.waitUntil("the store has caught up", func() bool { return !stopped.store.NeedsCatchUp() })
 				require.Nil(t, stopped.group().StateMachine())

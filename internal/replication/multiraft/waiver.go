@@ -22,13 +22,10 @@ func (h *Host) WaiveAnswers(storeIDs []uint64) {
 	h.wakeCatchUps()
 }
 
-// EndCatchUp makes every replica skip its catch-up in this run. Unless the counter has vouched for the disk, later runs skip
-// it only in the groups for which isAcceptedByQuorum has been true.
+// EndCatchUp makes every replica skip its catch-up in this run. Later runs skip it only in the groups for which
+// isAcceptedByQuorum has been true. A counter is no substitute, since a copy of the store may have run on another machine.
 func (h *Host) EndCatchUp() {
 	h.isDiskCurrent.Store(true)
-	if _, wasCaughtUp := h.store.GetCleanShutdown(); wasCaughtUp {
-		h.store.NotifyDurable(h.store.MarkCaughtUp)
-	}
 	h.wakeCatchUps()
 }
 

@@ -3,8 +3,6 @@ package store
 import (
 	"encoding/binary"
 	"slices"
-
-	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 )
 
 // catchUpKey holds the ids of the groups that have yet to catch up. It is valid only together with the counter,
@@ -45,16 +43,9 @@ func (s *Store) loadCatchUpLimit() {
 	}
 }
 
-// clearFormerBoot reports whether it has queued the removal of the limit and the claim of an earlier boot. That record must
+// clearFormerCatchUpLimit reports whether it has queued the removal of the limit of an earlier boot. That record must
 // be the first of this run, and durable before the counter is set.
-func (s *Store) clearFormerBoot() bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	hasFormerClaim := len(s.metadata[cleanShutdownKey]) > 0 && s.own.cleanShutdown == nil
-	if s.own.hasCounter || len(s.metadata[catchUpKey]) == 0 && !hasFormerClaim {
-		return false
-	}
-	s.metadata[catchUpKey], s.metadata[cleanShutdownKey] = nil, nil
-	s.log.Append(encodeStoreRecord(&pb.StoreRecord{Metadata: []*pb.StoredMetadata{{Key: []byte(catchUpKey)}, {Key: []byte(cleanShutdownKey)}}}), nil)
-	return true
+func (s *Store) clearFormerCatchUpLimit() bool {
+	value, _ := s.GetMetadata(catchUpKey)
+	return !s.own.hasCounter && len(value) > 0 && s.QueueMetadata(catchUpKey, nil) == nil
 }

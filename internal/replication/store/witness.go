@@ -61,20 +61,19 @@ func (s *Store) startRun(frameSequence uint64) error {
 	s.own.start = frameSequence<<runBits | (1 + rand.Uint64N(1<<runBits-1))
 	s.own.synced.Store(s.own.start)
 	s.own.needsCatchUp.Store(s.config.AwaitsWitnesses && frameSequence > 0)
+	if err := s.loadCleanShutdown(); err != nil {
+		return err
+	}
 	counter, err := s.config.FileSystem.OpenCounter(s.config.Directory, s.StoreID())
 	if err != nil {
 		s.config.Logger.Warn("no tmpfs counter, so each restart waits for its witnesses as after a reboot", "error", err)
-		return s.loadCleanShutdown()
+		return nil
 	}
 	s.own.counter = counter
 	counted := counter.Value().Load()
 	// A copy in another directory may have continued this store, or may belong to a copy of the whole cluster.
 	s.own.hasCounter = counted != 0 && getFrameSequence(s.config.FileSystem.ReadHighestCounter(s.StoreID())) <= frameSequence
-	s.own.wasCaughtUp = s.own.hasCounter && getRun(counted) != 0
-	if err := s.loadCleanShutdown(); err != nil {
-		return err
-	}
-	if s.own.wasCaughtUp && s.own.cleanShutdown == nil {
+	if s.own.wasCaughtUp = s.own.hasCounter && getRun(counted) != 0; s.own.wasCaughtUp && s.own.cleanShutdown == nil {
 		s.own.needsCatchUp.Store(false)
 	}
 	if getFrameSequence(counted) > frameSequence {
@@ -113,12 +112,12 @@ func (s *Store) MarkVerified() {
 	if s.Err() != nil || s.own.isVerified.Swap(true) {
 		return
 	}
-	if !s.clearFormerBoot() { // Otherwise the sync of that record sets the counter.
+	if !s.clearFormerCatchUpLimit() { // Otherwise the sync of that record sets the counter.
 		s.own.publish(getFrameSequence(s.SyncedSequence()))
 		if s.NeedsCatchUp() || !s.own.hasCounter && !s.isNew {
 			// The first frame of this run lets its witnesses refuse every copy of the disk, even if the store stays idle: one on a
 			// machine whose counter still vouches for it, and one that has the record of a clean shutdown.
-			s.replaceCleanShutdown()
+			_ = s.QueueMetadata(cleanShutdownKey, nil) // It fails only for a large value.
 		}
 	}
 	if !s.NeedsCatchUp() {

@@ -17,7 +17,7 @@ func (a *Agent) RecordShutdown() error {
 	if a.Node.GetClusterVersion() < schema.Version3 || !a.hasManagerContact(maxShutdownContactAge) {
 		return nil
 	}
-	return a.Node.Store.RecordCleanShutdown(a.term.Load(), a.Node.GetClusterVersion() >= schema.Version4)
+	return a.Node.Store.RecordCleanShutdown(a.term.Load())
 }
 
 // hasManagerContact reports whether the managers have accepted a heartbeat that was sent within maxAge.
