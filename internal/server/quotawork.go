@@ -10,6 +10,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/metadata/namespace"
 	"github.com/mulberry-render-works/rangefs/internal/metadata/partition"
 	"github.com/mulberry-render-works/rangefs/internal/platform/clock"
+	"github.com/mulberry-render-works/rangefs/internal/replication/multiraft"
 )
 
 const (
@@ -123,13 +124,31 @@ func (r *replica) startQuotaWork(term, arrivalSerial uint64, decision namespace.
 	}
 }
 
+// confirmTerm fails unless the replica still leads in term. The flushes of a deposed leader's audit succeed at its successor, and
+// its own tables can lack their decreases.
+func (r *replica) confirmTerm(ctx context.Context, term uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, usageCallTimeout)
+	defer cancel()
+	if err := r.WaitReadBarrier(ctx); err != nil {
+		return err
+	}
+	if r.GetServingTerm() != term {
+		return multiraft.ErrNotLeader
+	}
+	return nil
+}
+
 func (r *replica) runQuotaWork(table *findingTable, term, directory uint64, run func(context.Context) (*namespace.Finding, error)) {
 	if !table.begin(directory) {
 		return
 	}
 	r.server.tasks.spawn(func(ctx context.Context) {
 		result := workResult{startSerial: r.usage.work.takeSerial(term), startTime: r.server.clock.Now()}
-		if finding, err := run(ctx); err == nil {
+		finding, err := run(ctx)
+		if err == nil {
+			err = r.confirmTerm(ctx, term)
+		}
+		if err == nil {
 			result.finding = finding
 		} else {
 			r.server.node.Logger.Warn("cannot confirm the quotas of a directory", "partition", r.group.ID(), "directory", directory, "error", err)

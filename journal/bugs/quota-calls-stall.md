@@ -21,6 +21,8 @@ limit named only the directory, so its recipient stored a limit of zero.
 Audits and checks stay in the leader's memory, and only the refusal is committed. The announcement carries the limit. After an inconclusive audit, the moves of that tree pause briefly.
 The last wait stays, since either answer can be wrong. [quota-refusals.md](../quota-refusals.md) has the options, the numbers and that proof.
 
+The commit of a result had also proven the leadership. A tester saw, by reading, that a deposed leader's audit could succeed without it. A result now counts only after a read barrier in its term. No test reaches that state.
+
 ## Test
 
 `TestQuotaRefusalTakesTwoCommits`, `TestMovesStarveNoCallAtTheQuota`, `TestNewQuotaAdmitsGrowthWhileItsPartitionIsLost`, `TestCallThatOnlyALostPartitionCanDecideWaitsForIt`, `TestRefusalNeedsAnAuditOfTheSameGrowth`.
