@@ -318,14 +318,14 @@ func (r *restorer) selectEntries(listing TrashListing, directory *restoredDirect
 
 // findUnchangedIndex returns the lowest index from which the directory has only lost names, until the entry at firstIndex.
 func findUnchangedIndex(entries []TrashEntry, firstIndex int) (unchangedIndex int) {
-	var latestRemovalTime int64
+	var expectedTime int64
 	for index, entry := range entries[:min(firstIndex+1, len(entries))] {
 		if entry.removalID == 0 { // A rename has replaced it, or it was temporary.
 			unchangedIndex = index + 1
-		} else if entry.directoryModifyTime > latestRemovalTime {
+		} else if entry.directoryModifyTime > expectedTime {
 			unchangedIndex = index
 		}
-		latestRemovalTime = max(latestRemovalTime, entry.RemovalTime.UnixNano())
+		expectedTime = max(entry.RemovalTime.UnixNano(), entry.directoryModifyTime+1) // Each change advances the time.
 	}
 	return min(unchangedIndex, firstIndex)
 }

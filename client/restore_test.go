@@ -170,6 +170,21 @@ func TestRecursiveRemovalInAnyOrderIsContinuedByItsRepetition(t *testing.T) {
 	})
 }
 
+// The removals of a batch have one time, and each advances that of the directory by a nanosecond.
+func TestInterruptedRemovalInBatchesIsContinued(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u, remover := f.open(client.Config{}), f.open(client.Config{}).WithRecursiveRemoval()
+		directory, names := f.check(u.Mkdir(f.ctx, "shot", 0o777)).Inode, generateNames("frame", 100)
+		f.requireCreated(u.CreateBatch(f.ctx, directory, getCreateRequests(names)))
+		expected := f.describeTree(u, "shot")
+		require.NoError(t, getError(remover.ReadDir(f.ctx, "shot")))
+		require.NoError(t, cmp.Or(remover.UnlinkBatch(f.ctx, directory, names[:90])...))
+		f.removeNames(u.WithProcessID(1), "shot", "", selectAll)
+		require.Zero(t, f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{}))
+		require.Equal(t, expected, f.describeTree(u, "shot"))
+	})
+}
+
 func TestSelectiveRemovalIsNoInterruptedOne(t *testing.T) {
 	for name, removeSelectively := range map[string]func(*fixture, *client.FileSystem){
 		"it skips a file": func(f *fixture, fileSystem *client.FileSystem) {
