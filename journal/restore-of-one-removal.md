@@ -67,7 +67,9 @@ The measurement used two mounts, and trees with SQLite in two journal modes, Git
 | | Trees that differ | Rounds with a partly removed tree |
 |---|---|---|
 | Before | 22 of 30 | 20 |
-| Now | 0 of 90 | 67 |
+| First version | 0 of 90 | 67 |
+| With the unchanged directory | 1, in a run that timed out: the times of a batch passed for a new name | |
+| Now | 0 of 61 | 51 |
 
 ## Exact records of creations
 
