@@ -284,6 +284,30 @@ func TestCopyOnFormerMachineDoesNotServeAfterRestarts(t *testing.T) {
 	}
 }
 
+// The former machine has not rebooted, and every witness of the last writes is down. Both machines have the same id.
+func TestCounterFromBeforeAMoveDoesNotVouchForALaterBackup(t *testing.T) {
+	runReboot(t, func(t *testing.T, f rebootFixture) {
+		moved, lagging := f.first, f.second
+		moved.Kill()
+		formerMachine := moved.Disk
+		moved.Disk = formerMachine.Clone()
+		moved.Start()
+		time.Sleep(5 * time.Second)
+		f.cluster.Network.Isolate(lagging.Name)
+		backup := moved.Disk.Clone()
+		require.NoError(t, f.createFile("/acknowledged"))
+		witnesses := append(f.cluster.Managers(), f.leader)
+		runOnEach(witnesses, (*testcluster.Node).Kill)
+		moved.Kill()
+		moved.Disk = formerMachine.RollBack(backup)
+		moved.Start()
+		f.cluster.Network.Rejoin(lagging.Name)
+		time.Sleep(10 * time.Second)
+		runOnEach(witnesses, (*testcluster.Node).Start)
+		require.NoError(t, f.statFile("/acknowledged"))
+	})
+}
+
 // The run between the backup and the restore has voted without a claim, since all its peers answered. One of them is down, and
 // the other returns only after the restored store has restarted.
 func TestBackupThatWinsAnUnusedClaimDoesNotServeAfterRestarts(t *testing.T) {

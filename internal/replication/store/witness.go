@@ -72,7 +72,8 @@ func (s *Store) startRun(frameSequence uint64) error {
 	s.own.counter = counter
 	counted := counter.Value().Load()
 	// A copy in another directory may have continued this store, or may belong to a copy of the whole cluster.
-	s.own.hasCounter = counted != 0 && getFrameSequence(s.config.FileSystem.ReadHighestCounter(s.StoreID())) <= frameSequence
+	s.own.hasCounter = counted != 0 && getFrameSequence(counted) >= s.getMinCounter() &&
+		getFrameSequence(s.config.FileSystem.ReadHighestCounter(s.StoreID())) <= frameSequence
 	if s.own.wasCaughtUp = s.own.hasCounter && getRun(counted) != 0; s.own.wasCaughtUp && s.own.cleanShutdown == nil {
 		s.own.needsCatchUp.Store(false)
 	}
@@ -119,6 +120,9 @@ func (s *Store) MarkVerified() {
 			// machine whose counter still vouches for it, and one that has the record of a clean shutdown.
 			_ = s.QueueMetadata(cleanShutdownKey, nil) // It fails only for a large value.
 		}
+	}
+	if !s.own.wasCaughtUp && !s.isNew {
+		s.recordMinCounter()
 	}
 	if !s.NeedsCatchUp() {
 		s.recordMachine()
