@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -100,6 +101,17 @@ func TestLeaderOfFiveVotersYieldsToAFollowerThatReachesAWritableMajority(t *test
 		startTime := time.Now()
 		require.NoError(t, root.createFile(t, "/file"))
 		require.Less(t, time.Since(startTime), 10*time.Second)
+	})
+}
+
+func TestLeaderOfFiveVotersServesReadsWhileNoFollowerCanReplaceIt(t *testing.T) {
+	runRootGroup(t, testcluster.Config{ServerCount: 5}, func(t *testing.T, c cluster, root rootGroup) {
+		runConcurrently(root.followers[:2], (*testcluster.Node).Kill)
+		fillDisk(root.followers[2].Disk)
+		root.startCreation(t, "/stalls-the-disk")
+		time.Sleep(2 * fencingTime)
+		_, err := root.fileSystem.Stat(t.Context(), "/absent")
+		require.ErrorIs(t, err, syscall.ENOENT)
 	})
 }
 

@@ -1,6 +1,7 @@
 package manager_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"syscall"
@@ -48,6 +49,13 @@ func (r rootGroup) createFile(t *testing.T, path string) error {
 	return err
 }
 
+// startCreation gives the replicas an entry to write, which need not commit.
+func (r rootGroup) startCreation(t *testing.T, path string) {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, _ = r.fileSystem.Create(ctx, path, 0o644)
+}
+
 func fillDisk(device *memorydisk.Disk) {
 	device.SetFault(func(operation memorydisk.Operation, _ string) error {
 		if operation == memorydisk.OperationWrite {
@@ -92,6 +100,38 @@ func TestRebootedServerRejoinsBesideAFullDisk(t *testing.T) {
 		require.NoError(t, root.createFile(t, "/stalls-the-disk"))
 		time.Sleep(2 * fencingTime)
 		rebootNodes(root.followers[1])
+		require.NoError(t, root.createFile(t, "/file"))
+	})
+}
+
+// The other follower has fenced the rebooted one, and sends no heartbeat that could end that fence.
+func TestServerWhoseDiskFillsDuringARebootLiftsItsFence(t *testing.T) {
+	for name, delay := range map[string]time.Duration{"before the fence": 2 * time.Second, "after its record": fencingTime} {
+		t.Run(name, func(t *testing.T) {
+			runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
+				full, rebooted := root.followers[0], root.followers[1]
+				rebooted.LosePower()
+				time.Sleep(delay)
+				fillDisk(full.Disk)
+				root.startCreation(t, "/stalls-the-disk")
+				time.Sleep(2 * fencingTime)
+				c.Network.Cut(rebooted.Name, root.leader.Name) // So the record would be void before the catch-up could use it.
+				rebooted.Start()
+				time.Sleep(rejoinTime)
+				c.Network.HealAll()
+				require.NoError(t, root.createFile(t, "/file"))
+			})
+		})
+	}
+}
+
+// An election that needs the full disk would only raise the term, and void the record of the lost voter.
+func TestLeaderOfFiveVotersRejoinsBesideALostServerAndAFullDisk(t *testing.T) {
+	runRootGroup(t, testcluster.Config{ServerCount: 5}, func(t *testing.T, _ cluster, root rootGroup) {
+		root.followers[0].Kill()
+		fillDisk(root.followers[1].Disk) // Its first write is the fence, so the group has no pending one.
+		time.Sleep(2 * fencingTime)
+		rebootNodes(root.leader)
 		require.NoError(t, root.createFile(t, "/file"))
 	})
 }
@@ -167,7 +207,7 @@ func TestKnownBugLostServerIsAwaitedAfterARebuild(t *testing.T) {
 		rebootNodes(root.followers...)
 		require.NoError(t, c.rebuildManager(root.followers[0], root.leader.Name))
 		time.Sleep(rejoinTime)
-		knownbug.ExpectFailure(t, "lost-server-still-awaited", root.createFile(t, "/file"))
+		knownbug.RequireFailure(t, "lost-server-still-awaited", root.createFile(t, "/file"))
 		require.NoError(t, c.ConfirmDisks(root.leader))
 		require.NoError(t, root.createFile(t, "/confirmed"))
 	})

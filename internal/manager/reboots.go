@@ -6,6 +6,7 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
+	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
 // observeWitnessQuery notes that the store's process runs. Until its old-disk check ends, it repeats the query in place of heartbeats.
@@ -47,25 +48,43 @@ func (m *manager) updateFences(ctx context.Context, heartbeat *pb.ServerHeartbea
 	if schema.DecodeVersion(result.ClusterVersion) < schema.Version3 {
 		return
 	}
-	update := heartbeat.FenceUpdate
-	update.StoreId = heartbeat.Server.StoreId
-	m.mutex.Lock()
-	hasVersion := m.state.FenceSets[update.StoreId] != nil
-	m.mutex.Unlock()
-	if hasVersion || len(update.Fences) > 0 { // Otherwise no update that could replace the fences is in flight.
-		ctx, cancel := context.WithTimeout(ctx, requestTimeout)
-		defer cancel()
-		if err := m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_UpdateFences{UpdateFences: update}}); err != nil {
-			m.node.Logger.Debug("cannot commit the fences of a server", "server", heartbeat.Server.Name, "error", err)
-			return
-		}
+	storeID := heartbeat.Server.StoreId
+	if err := m.commitFenceUpdate(ctx, storeID, heartbeat.FenceUpdate); err != nil {
+		m.node.Logger.Debug("cannot commit the fences of a server", "server", heartbeat.Server.Name, "error", err)
+		return
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	result.Fences = cmp.Or(m.state.FenceSets[update.StoreId], new(pb.FenceSet))
+	result.Fences = cmp.Or(m.state.FenceSets[storeID], new(pb.FenceSet))
 	if heartbeat.NeedsRecordedReplicas {
-		result.IncomingFences = m.state.ListIncomingFences(update.StoreId)
+		result.IncomingFences = m.state.ListIncomingFences(storeID)
 	}
+}
+
+func (m *manager) commitFenceUpdate(ctx context.Context, storeID uint64, update *pb.FenceSet) error {
+	update.StoreId = storeID
+	m.mutex.Lock()
+	hasVersion := m.state.FenceSets[storeID] != nil
+	m.mutex.Unlock()
+	if !hasVersion && len(update.Fences) == 0 { // No update that could replace the fences is in flight.
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	return m.commitCommands(ctx, &pb.ManagerCommand{Operation: &pb.ManagerCommand_UpdateFences{UpdateFences: update}})
+}
+
+// updateStalledFences is updateFences for a report. It returns the resulting fences.
+func (m *manager) updateStalledFences(ctx context.Context, sender *rpc.Peer, report *pb.StallReport) (*pb.FenceSet, error) {
+	if err := m.observeSequence(sender, report.StoreId, sender.StartSequence); err != nil { // It refuses another store and an old disk.
+		return nil, err
+	}
+	if err := m.commitFenceUpdate(ctx, report.StoreId, report.FenceUpdate); err != nil {
+		return nil, err
+	}
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return cmp.Or(m.state.FenceSets[report.StoreId], new(pb.FenceSet)), nil
 }
 
 // listDaemons returns the current daemons in the local log, which may be out of date. After a restart, its last entries

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 	"github.com/mulberry-render-works/rangefs/internal/transport/rpc"
 )
 
@@ -14,14 +15,16 @@ type stallState struct {
 	isDiskFull bool
 }
 
-func (m *manager) handleStallReport(_ context.Context, _ *rpc.Peer, report *pb.StallReport) (*pb.StallReportResult, error) {
+func (m *manager) handleStallReport(ctx context.Context, sender *rpc.Peer, report *pb.StallReport) (*pb.StallReportResult, error) {
 	result := new(pb.StallReportResult)
-	return result, m.withController(func(c *controller) error {
+	var updatesFences bool
+	err := m.withController(func(c *controller) error {
 		s := c.servers[report.StoreId]
 		if s == nil {
 			return nil
 		}
 		s.stall, result.Term = stallState{c.clock.Now() + serverTimeout, report.IsDiskFull}, c.term
+		updatesFences = report.FenceUpdate != nil && s.IsCurrent() && c.state.GetClusterVersion() >= schema.Version4
 		for id, replicaID := range s.Deletions {
 			if report.IsDiskFull && len(result.Deletions) < maxInstructions {
 				result.Deletions = append(result.Deletions, &pb.ReplicaDeletion{PartitionId: id, ReplicaId: replicaID})
@@ -29,4 +32,8 @@ func (m *manager) handleStallReport(_ context.Context, _ *rpc.Peer, report *pb.S
 		}
 		return nil
 	})
+	if err == nil && updatesFences {
+		result.Fences, err = m.updateStalledFences(ctx, sender, report)
+	}
+	return result, err
 }

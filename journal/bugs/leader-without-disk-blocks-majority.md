@@ -20,14 +20,12 @@ still heard it granted no vote.
 
 - A follower that gets a vote request forgets a leader whose disk is down, if it sees a writable majority. That leader steps down at a vote request. Without the latter, its heartbeat
   ended the campaign of the follower with the longer log, and 1 run of 12 still failed.
-- A leader without a writable majority steps down if it has a writable follower, and the voters that it does not see would complete a majority. With three voters that never holds.
+- A leader without a writable majority steps down if a follower answers that it reaches one. It asks if the voters that it does not see would complete a majority. With three voters that never holds.
   It first waits 3 s: without that, syncs of 6 s deposed each leader before its first commit.
 
 Stepping down whenever the leader's disk is down was not built: with a second server down, the partition would stop its reads too.
 
-## Cost
-
-Five voters of which two are writable, and too few of the others are known to be stalled, no longer serve reads.
+The first version stepped down without asking, which [ended the reads](five-voters-lose-reads.md) of a group that could elect no successor.
 
 ## Test
 

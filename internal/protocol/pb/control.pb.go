@@ -656,9 +656,11 @@ func (x *DelaySummary) GetMeanNanoseconds() int64 {
 
 // StallReport replaces the heartbeats of a server whose WAL cannot be written. The server does not count as live.
 type StallReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	StoreId       uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	IsDiskFull    bool                   `protobuf:"varint,2,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	StoreId    uint64                 `protobuf:"varint,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	IsDiskFull bool                   `protobuf:"varint,2,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// As in ServerHeartbeat. From cluster version 4, it ends the fence of a peer that has returned.
+	FenceUpdate   *FenceSet `protobuf:"bytes,3,opt,name=fence_update,json=fenceUpdate,proto3" json:"fence_update,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,12 +709,21 @@ func (x *StallReport) GetIsDiskFull() bool {
 	return false
 }
 
+func (x *StallReport) GetFenceUpdate() *FenceSet {
+	if x != nil {
+		return x.FenceUpdate
+	}
+	return nil
+}
+
 type StallReportResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// As in ServerHeartbeatResult.
 	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	// The replicas that the server has yet to delete, if its disk is full.
-	Deletions     []*ReplicaDeletion `protobuf:"bytes,2,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	Deletions []*ReplicaDeletion `protobuf:"bytes,2,rep,name=deletions,proto3" json:"deletions,omitempty"`
+	// As in ServerHeartbeatResult.
+	Fences        *FenceSet `protobuf:"bytes,3,opt,name=fences,proto3" json:"fences,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -757,6 +768,13 @@ func (x *StallReportResult) GetTerm() uint64 {
 func (x *StallReportResult) GetDeletions() []*ReplicaDeletion {
 	if x != nil {
 		return x.Deletions
+	}
+	return nil
+}
+
+func (x *StallReportResult) GetFences() *FenceSet {
+	if x != nil {
+		return x.Fences
 	}
 	return nil
 }
@@ -2479,14 +2497,16 @@ const file_control_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x02R\x05value:\x028\x01\"p\n" +
 	"\fDelaySummary\x125\n" +
 	"\x16persistent_nanoseconds\x18\x01 \x01(\x03R\x15persistentNanoseconds\x12)\n" +
-	"\x10mean_nanoseconds\x18\x02 \x01(\x03R\x0fmeanNanoseconds\"J\n" +
+	"\x10mean_nanoseconds\x18\x02 \x01(\x03R\x0fmeanNanoseconds\"\x80\x01\n" +
 	"\vStallReport\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12 \n" +
 	"\fis_disk_full\x18\x02 \x01(\bR\n" +
-	"isDiskFull\"_\n" +
+	"isDiskFull\x124\n" +
+	"\ffence_update\x18\x03 \x01(\v2\x11.rangefs.FenceSetR\vfenceUpdate\"\x8a\x01\n" +
 	"\x11StallReportResult\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x126\n" +
-	"\tdeletions\x18\x02 \x03(\v2\x18.rangefs.ReplicaDeletionR\tdeletions\"\xbd\x01\n" +
+	"\tdeletions\x18\x02 \x03(\v2\x18.rangefs.ReplicaDeletionR\tdeletions\x12)\n" +
+	"\x06fences\x18\x03 \x01(\v2\x11.rangefs.FenceSetR\x06fences\"\xbd\x01\n" +
 	"\x0fRecordedReplica\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
@@ -2729,47 +2749,49 @@ var file_control_proto_depIdxs = []int32{
 	4,  // 11: rangefs.ServerHeartbeat.network_delay:type_name -> rangefs.DelaySummary
 	40, // 12: rangefs.ServerHeartbeat.fence_update:type_name -> rangefs.FenceSet
 	29, // 13: rangefs.ServerHeartbeat.limit_utilizations:type_name -> rangefs.ServerHeartbeat.LimitUtilizationsEntry
-	36, // 14: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
-	0,  // 15: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
-	33, // 16: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
-	41, // 17: rangefs.Instruction.member:type_name -> rangefs.GroupMember
-	42, // 18: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
-	43, // 19: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
-	9,  // 20: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
-	10, // 21: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
-	8,  // 22: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
-	11, // 23: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
-	41, // 24: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
-	23, // 25: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
-	7,  // 26: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
-	40, // 27: rangefs.ServerHeartbeatResult.fences:type_name -> rangefs.FenceSet
-	44, // 28: rangefs.ServerHeartbeatResult.incoming_fences:type_name -> rangefs.PeerFence
-	13, // 29: rangefs.ServerHeartbeatResult.limit_divisors:type_name -> rangefs.LimitDivisors
-	30, // 30: rangefs.LimitDivisors.by_host:type_name -> rangefs.LimitDivisors.ByHostEntry
-	33, // 31: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
-	15, // 32: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
-	45, // 33: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
-	33, // 34: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
-	41, // 35: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
-	31, // 36: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
-	32, // 37: rangefs.ManagerHeartbeatResult.server_silence_nanoseconds:type_name -> rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
-	42, // 38: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
-	33, // 39: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
-	42, // 40: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
-	42, // 41: rangefs.InventoryReplica.unapplied_assignment:type_name -> rangefs.PartitionAssignment
-	35, // 42: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
-	21, // 43: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
-	23, // 44: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
-	41, // 45: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
-	43, // 46: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
-	33, // 47: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
-	28, // 48: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
-	28, // 49: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	40, // 14: rangefs.StallReport.fence_update:type_name -> rangefs.FenceSet
+	36, // 15: rangefs.StallReportResult.deletions:type_name -> rangefs.ReplicaDeletion
+	40, // 16: rangefs.StallReportResult.fences:type_name -> rangefs.FenceSet
+	0,  // 17: rangefs.Instruction.kind:type_name -> rangefs.InstructionKind
+	33, // 18: rangefs.Instruction.group:type_name -> rangefs.GroupDescriptor
+	41, // 19: rangefs.Instruction.member:type_name -> rangefs.GroupMember
+	42, // 20: rangefs.Instruction.assignment:type_name -> rangefs.PartitionAssignment
+	43, // 21: rangefs.FileSystemUpdate.route:type_name -> rangefs.RouteDelta
+	9,  // 22: rangefs.FileSystemUpdate.open:type_name -> rangefs.OpenPartitionList
+	10, // 23: rangefs.FileSystemUpdate.quota:type_name -> rangefs.QuotaState
+	8,  // 24: rangefs.ServerHeartbeatResult.instructions:type_name -> rangefs.Instruction
+	11, // 25: rangefs.ServerHeartbeatResult.file_systems:type_name -> rangefs.FileSystemUpdate
+	41, // 26: rangefs.ServerHeartbeatResult.moved_stores:type_name -> rangefs.GroupMember
+	23, // 27: rangefs.ServerHeartbeatResult.catalog:type_name -> rangefs.ClusterCatalog
+	7,  // 28: rangefs.ServerHeartbeatResult.recorded_replicas:type_name -> rangefs.RecordedReplica
+	40, // 29: rangefs.ServerHeartbeatResult.fences:type_name -> rangefs.FenceSet
+	44, // 30: rangefs.ServerHeartbeatResult.incoming_fences:type_name -> rangefs.PeerFence
+	13, // 31: rangefs.ServerHeartbeatResult.limit_divisors:type_name -> rangefs.LimitDivisors
+	30, // 32: rangefs.LimitDivisors.by_host:type_name -> rangefs.LimitDivisors.ByHostEntry
+	33, // 33: rangefs.ManagerBootstrap.group:type_name -> rangefs.GroupDescriptor
+	15, // 34: rangefs.ManagerProbe.bootstrap:type_name -> rangefs.ManagerBootstrap
+	45, // 35: rangefs.ManagerHeartbeat.manager:type_name -> rangefs.ManagerRecord
+	33, // 36: rangefs.ManagerHeartbeatResult.group:type_name -> rangefs.GroupDescriptor
+	41, // 37: rangefs.ManagerHeartbeatResult.managers:type_name -> rangefs.GroupMember
+	31, // 38: rangefs.ManagerHeartbeatResult.server_sequences:type_name -> rangefs.ManagerHeartbeatResult.ServerSequencesEntry
+	32, // 39: rangefs.ManagerHeartbeatResult.server_silence_nanoseconds:type_name -> rangefs.ManagerHeartbeatResult.ServerSilenceNanosecondsEntry
+	42, // 40: rangefs.ReplicaRecoveryRequest.assignment:type_name -> rangefs.PartitionAssignment
+	33, // 41: rangefs.InventoryReplica.group:type_name -> rangefs.GroupDescriptor
+	42, // 42: rangefs.InventoryReplica.assignment:type_name -> rangefs.PartitionAssignment
+	42, // 43: rangefs.InventoryReplica.unapplied_assignment:type_name -> rangefs.PartitionAssignment
+	35, // 44: rangefs.ServerInventory.server:type_name -> rangefs.ServerRecord
+	21, // 45: rangefs.ServerInventory.replicas:type_name -> rangefs.InventoryReplica
+	23, // 46: rangefs.ServerInventory.catalog:type_name -> rangefs.ClusterCatalog
+	41, // 47: rangefs.StoredControlState.moved_stores:type_name -> rangefs.GroupMember
+	43, // 48: rangefs.StoredRoutes.routes:type_name -> rangefs.RouteDelta
+	33, // 49: rangefs.RecoveredGroupList.groups:type_name -> rangefs.GroupDescriptor
+	28, // 50: rangefs.RecoveredGroupList.confirming_members:type_name -> rangefs.QueriedMember
+	28, // 51: rangefs.RecoveryQuery.members:type_name -> rangefs.QueriedMember
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_control_proto_init() }

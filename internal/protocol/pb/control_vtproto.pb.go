@@ -171,6 +171,7 @@ func (m *StallReport) CloneVT() *StallReport {
 	r := new(StallReport)
 	r.StoreId = m.StoreId
 	r.IsDiskFull = m.IsDiskFull
+	r.FenceUpdate = m.FenceUpdate.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -188,6 +189,7 @@ func (m *StallReportResult) CloneVT() *StallReportResult {
 	}
 	r := new(StallReportResult)
 	r.Term = m.Term
+	r.Fences = m.Fences.CloneVT()
 	if rhs := m.Deletions; rhs != nil {
 		tmpContainer := make([]*ReplicaDeletion, len(rhs))
 		for k, v := range rhs {
@@ -1063,6 +1065,9 @@ func (this *StallReport) EqualVT(that *StallReport) bool {
 	if this.IsDiskFull != that.IsDiskFull {
 		return false
 	}
+	if !this.FenceUpdate.EqualVT(that.FenceUpdate) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1098,6 +1103,9 @@ func (this *StallReportResult) EqualVT(that *StallReportResult) bool {
 				return false
 			}
 		}
+	}
+	if !this.Fences.EqualVT(that.Fences) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2593,6 +2601,16 @@ func (m *StallReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FenceUpdate != nil {
+		size, err := m.FenceUpdate.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
+	}
 	if m.IsDiskFull {
 		i--
 		if m.IsDiskFull {
@@ -2640,6 +2658,16 @@ func (m *StallReportResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Fences != nil {
+		size, err := m.Fences.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.Deletions) > 0 {
 		for iNdEx := len(m.Deletions) - 1; iNdEx >= 0; iNdEx-- {
@@ -4536,6 +4564,10 @@ func (m *StallReport) SizeVT() (n int) {
 	if m.IsDiskFull {
 		n += 2
 	}
+	if m.FenceUpdate != nil {
+		l = m.FenceUpdate.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4554,6 +4586,10 @@ func (m *StallReportResult) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Fences != nil {
+		l = m.Fences.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6770,6 +6806,42 @@ func (m *StallReport) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 				}
 			}
 			m.IsDiskFull = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceUpdate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FenceUpdate == nil {
+				m.FenceUpdate = &FenceSet{}
+			}
+			if err := m.FenceUpdate.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6879,6 +6951,42 @@ func (m *StallReportResult) unmarshalVTDepth(dAtA []byte, dEpTh int) error {
 			}
 			m.Deletions = append(m.Deletions, &ReplicaDeletion{})
 			if err := m.Deletions[len(m.Deletions)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Fences", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Fences == nil {
+				m.Fences = &FenceSet{}
+			}
+			if err := m.Fences.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

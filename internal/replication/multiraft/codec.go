@@ -51,6 +51,10 @@ const (
 	flagStableMembers
 	// flagAcceptsUnwitnessed, with flagRequestsLogEnd, lets a store whose disk is down answer without a sync.
 	flagAcceptsUnwitnessed
+	// flagRequestsWritableQuorum marks a kindQuery by which a leader asks whether the recipient reaches a quorum whose disks work.
+	// If so, that answers with flagWritableQuorum. Both need cluster version 4.
+	flagRequestsWritableQuorum
+	flagWritableQuorum
 )
 
 // Flags of a heartbeat.

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/protocol/schema"
 )
 
 const (
@@ -35,7 +36,7 @@ const (
 	queryIntervalTicks = 5
 	// A leader steps down after maxNoQuorumTicks without a live majority.
 	maxNoQuorumTicks = 4
-	// It does so after maxBlockingTicks of mayBlockAMajority, which a working disk with syncs of up to 8 s does not cause.
+	// It looks for a successor after maxBlockingTicks of mayBlockAMajority, which a working disk with syncs of up to 8 s does not cause.
 	maxBlockingTicks = 30
 	// A leader on a stalled disk waits minBlockedTicks for its own write. By then the followers have
 	// reported whether their disks are slow with the same entry.
@@ -163,6 +164,26 @@ func (g *Group) mayBlockAMajority() bool {
 		})
 }
 
+func (g *Group) sendQuorumQuery(b *groupBatch, recipient *member, flags uint64) {
+	recipient.peer.queueMessage(envelope{groupID: g.id, flags: flags}, &raftpb.Message{Type: kindQuery.Enum(), To: &recipient.id, From: &g.replicaID})
+	b.markForFlush(recipient.peer)
+}
+
+// stepWritableQuorum ends a leadership that blocks a majority. Without such an answer no successor could be elected, and the
+// leader still serves reads.
+func (g *Group) stepWritableQuorum(b *groupBatch, sender *member, m *message) {
+	g.advance(b)
+	switch {
+	case m.flags&flagRequestsWritableQuorum != 0:
+		if !g.host.isDiskDown.Load() && IsQuorum(g.descriptor, g.isWritable) {
+			g.sendQuorumQuery(b, sender, flagWritableQuorum)
+		}
+	case g.leadership != nil && g.leadership.noQuorumTicks > maxBlockingTicks:
+		g.stepDown()
+		g.advance(b)
+	}
+}
+
 // startSlowElectionTimeout runs when this replica requests or grants a vote, or grants a pre-vote.
 func (g *Group) startSlowElectionTimeout() {
 	failedTermCount := g.term - min(g.term, g.appliedTerm+1)
@@ -199,6 +220,8 @@ func (g *Group) stepVoteRequest(b *groupBatch, sender *member, m *message) {
 			g.queryLeader(b)
 		}
 		return
+	case m.kind == raftpb.MsgPreVote && g.host.store.GetSyncStall() >= downDiskThreshold:
+		return // It could not sync its vote, and the term of that election would void the records of peer fences.
 	case m.kind == raftpb.MsgPreVote && g.winsSimultaneousCampaign(m):
 		return
 	case m.kind == raftpb.MsgPreVote:
@@ -283,9 +306,16 @@ func (g *Group) tickLeader(b *groupBatch) {
 		l.blockedTicks = 0
 	}
 	isStalled := l.blockedTicks >= minBlockedTicks && g.host.isDiskStalled.Load()
-	if l.noQuorumTicks > maxNoQuorumTicks && !g.hasLiveQuorum() || l.noQuorumTicks > maxBlockingTicks || isStalled && g.hasFasterQuorum() {
+	if l.noQuorumTicks > maxNoQuorumTicks && !g.hasLiveQuorum() || isStalled && g.hasFasterQuorum() {
 		g.stepDown()
 		return
+	}
+	if l.noQuorumTicks > maxBlockingTicks && l.noQuorumTicks%queryIntervalTicks == 1 && g.host.config.GetClusterVersion() >= schema.Version4 {
+		for _, m := range g.members {
+			if m.isVoter() && m.peer.isLive() {
+				g.sendQuorumQuery(b, m, flagRequestsWritableQuorum)
+			}
+		}
 	}
 	l.tickCount++
 	g.raw.Tick()

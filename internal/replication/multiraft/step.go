@@ -63,9 +63,12 @@ func (g *Group) step(b *groupBatch, m *message) {
 	case raftpb.MsgTimeoutNow:
 		g.stepTimeoutNow(b, m)
 	case kindQuery:
-		if m.flags&(flagRequestsLogEnd|flagLogEnd) != 0 {
+		switch {
+		case m.flags&(flagRequestsLogEnd|flagLogEnd) != 0:
 			g.stepLogEnd(b, sender, m)
-		} else {
+		case m.flags&(flagRequestsWritableQuorum|flagWritableQuorum) != 0:
+			g.stepWritableQuorum(b, sender, m)
+		default:
 			g.stepQuery(b, sender, m)
 		}
 	case kindStepDown:

@@ -95,7 +95,7 @@ func (l *heartbeatLoop) sendIfDue(ctx context.Context, isNotified bool) error {
 	now := l.Node.Clock.Now()
 	if l.isStalled() {
 		l.dueTime = now + unchangedInterval
-		return nil
+		return l.endFencesWhileStalled(ctx)
 	}
 	if l.hasUrgentRequest.Swap(false) {
 		l.dueTime = now

@@ -256,6 +256,14 @@ func (k *fenceKeeper) endReturnedFences() {
 	}
 }
 
+// hasEndedFence reports whether a fenced peer has returned.
+func (k *fenceKeeper) hasEndedFence() bool {
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.endReturnedFences()
+	return slices.ContainsFunc(slices.Collect(maps.Values(k.fences)), func(fence *peerFence) bool { return fence.endTime != 0 })
+}
+
 // liftFence must be followed by applyFences.
 func (k *fenceKeeper) liftFence(storeID uint64) {
 	delete(k.fences, storeID)
