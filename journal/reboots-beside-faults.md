@@ -78,9 +78,9 @@ the former machine starts again only after the new one has acknowledged a write.
 
 | Search | Resumption | A claim beside a counter lasts without a quorum | Neither (the present rules) |
 |---|---|---|---|
-| One machine and a backup, six starts | | | None in 1.4 million states |
-| A move that the managers see, seven starts | The tester's loss | None | None in 7.3 million |
-| A move that they need not see, after a clean stop or a failed start | | A loss | None in 6.9 million |
+| One machine, a backup, and managers that forget sequences; six starts | | | None in 2.5 million states, and a loss without [voiding claims](bugs/failed-start-leaves-claim-unused.md) |
+| A move that the managers see, seven starts | The tester's loss | None | None in 4.4 million |
+| A move that they need not see, after a clean stop or a failed start | | A loss | None in 4.3 million |
 | The same, also after a kill | | | A loss |
 
 The last loss, and those of a former machine that runs between the copy and the move, need a copy that its counter vouches for, and whose unwitnessed frames outnumber the witnessed ones of the new machine. Restarts no longer add to

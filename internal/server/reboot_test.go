@@ -284,6 +284,27 @@ func TestCopyOnFormerMachineDoesNotServeAfterRestarts(t *testing.T) {
 	}
 }
 
+// The failed start erases the record, and the next run catches up from its peers. No witness can tell that the backup is old.
+func TestBackupFromBeforeAFailedStartDoesNotServe(t *testing.T) {
+	runReboot(t, func(t *testing.T, f rebootFixture) {
+		restored, lagging := f.first, f.second
+		require.NoError(t, restored.Stop())
+		backup := restored.Disk.Clone()
+		f.cluster.Network.Isolate(restored.Name)
+		f.failStart(restored, (*testcluster.Node).Kill)
+		restored.Start()
+		time.Sleep(5 * time.Second)
+		lagging.Kill()
+		require.NoError(t, f.createFile("/acknowledged"))
+		f.leader.LosePower()
+		f.rollBack(restored, backup)
+		lagging.Start()
+		require.ErrorIs(t, f.statFile("/acknowledged"), client.ErrUnavailable)
+		f.leader.Start()
+		require.NoError(t, f.statFile("/acknowledged"))
+	})
+}
+
 // The former machine has not rebooted, and every witness of the last writes is down. Both machines have the same id.
 func TestCounterFromBeforeAMoveDoesNotVouchForALaterBackup(t *testing.T) {
 	runReboot(t, func(t *testing.T, f rebootFixture) {

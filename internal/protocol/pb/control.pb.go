@@ -338,6 +338,7 @@ type ServerHeartbeat struct {
 	// Set by that follower, from the server's handshake.
 	ForwardedStartSequence uint64 `protobuf:"varint,77,opt,name=forwarded_start_sequence,json=forwardedStartSequence,proto3" json:"forwarded_start_sequence,omitempty"`
 	// With needs_recorded_replicas: the record with which the disk ended when this run began. From cluster version 3.
+	// Without one it has the start sequence, and the sender ignores is_disk_current.
 	CleanShutdown *CleanShutdown `protobuf:"bytes,120,opt,name=clean_shutdown,json=cleanShutdown,proto3" json:"clean_shutdown,omitempty"`
 	// The durations of the WAL's syncs. Absent without recent syncs, and below cluster version 3.
 	SyncDelay *DelaySummary `protobuf:"bytes,55,opt,name=sync_delay,json=syncDelay,proto3" json:"sync_delay,omitempty"`

@@ -126,7 +126,7 @@ func (l *heartbeatLoop) sendIfDue(ctx context.Context, isNotified bool) error {
 	l.sendTime, l.dueTime = now, l.periodicTime
 	heartbeat.NeedsRecordedReplicas = l.Node.Store.NeedsCatchUp() && (isPeriodic || !l.isRegistered || l.Host.AwaitsRecordedFences())
 	if heartbeat.NeedsRecordedReplicas {
-		heartbeat.CleanShutdown, _ = l.Node.Store.GetCleanShutdown()
+		heartbeat.CleanShutdown = l.buildClaim()
 	}
 	result, err := l.sendHeartbeat(ctx, heartbeat)
 	if err != nil {

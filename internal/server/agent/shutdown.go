@@ -26,9 +26,18 @@ func (a *Agent) hasManagerContact(maxAge time.Duration) bool {
 	return contactTime != 0 && a.Node.Clock.Now()-contactTime < maxAge
 }
 
+// buildClaim returns the record of the clean shutdown. Without one, this run claims its start sequence, which gains it nothing
+// but voids every earlier record. A failed start may have erased one that nobody has claimed, and that a backup still has.
+func (a *Agent) buildClaim() *pb.CleanShutdown {
+	if record, _ := a.Node.Store.GetCleanShutdown(); record != nil {
+		return record
+	}
+	return &pb.CleanShutdown{Sequence: a.Node.Store.StartSequence()}
+}
+
 // isDiskCurrent reports whether result shows that no other run has started from the clean shutdown on this disk. Rebuilt
 // managers have forgotten such runs, so only the counter can rule them out then.
 func (a *Agent) isDiskCurrent(result *pb.ServerHeartbeatResult) bool {
 	record, wasCaughtUp := a.Node.Store.GetCleanShutdown()
-	return result.IsDiskCurrent && (wasCaughtUp || result.Term/route.RebuildMargin == record.GetManagerTerm()/route.RebuildMargin)
+	return record != nil && result.IsDiskCurrent && (wasCaughtUp || result.Term/route.RebuildMargin == record.GetManagerTerm()/route.RebuildMargin)
 }
