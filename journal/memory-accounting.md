@@ -89,14 +89,15 @@ reads the other zone.
 Four behaviours were listed as open bugs. Two had a part that the limit does not require, which is fixed: a full server [emptied the trash](bugs/full-server-empties-trash.md), and
 [ended dumps that kept no page](bugs/dump-fails-at-memory-limit.md). The rest follows from three requirements: a replica holds its whole partition in memory, every voter gets every entry, and no server passes its limit.
 
-| Behaviour | Why no server can avoid it | Why only live data or a held cut causes it |
+| Behaviour | Why these requirements cause it | Why only live data or a held cut causes it |
 |---|---|---|
 | The trash is shorter than its retention | Removals have no bound, and the memory has. The alternative is to refuse removals. | The budget depends on live and undo rows alone, apart from the guard and an arriving replica. |
 | A full follower makes creates fail | It must store each create. It could stop following instead, but a replica that cannot hold the state never catches up. The partition would have two copies, and stop at the next fault, deletions included. A create in another partition still adds its dentry here. | The state leaves out transient uses up to 96%, and the trash is purged first. The managers move replicas away from 80%. With a server that has room, creates resume within 15 s. |
 | A voter without the memory for a snapshot stops a partition that has lost another voter | A commit needs that voter, which cannot hold the state. Nor can a purge or a change of members commit. Taking the snapshot gets the server killed, with all its other partitions. | It first evicts views and cuts, purges the trash of its other partitions, and may use the whole limit. While the partition has a majority, the managers replace it after the repair delay. |
 | A dump fails if its servers reach the limit | A cut needs the old version of each changed page, and the changes have no bound. One of the cut, the changes or the limit must end, and a dump may fail no call. | It fails only if every replica of a partition has dropped its cut, at 95% or more. |
 
-A design that keeps cuts or the trash on disk would relax the first requirement. It was not built.
+A design that keeps cuts or the trash on disk would relax the first requirement, and a follower that stops following the second. Neither was built. So this table does not prove that no fix exists,
+and its last three rows remain known issues.
 
 ## Cost
 

@@ -269,3 +269,31 @@ Each deleted expected failure has its outcome in its entry. No restored test fou
 | The times and clocks of content files, writes beside a mount of the first release, the size lock, the change log, pins, and leftover content files | Their subject is deleted. |
 
 Another 115 names of `1bb32ed` are gone. By their names, most tested leases or name filters, or were expected failures. Their bodies were not read.
+
+## Changes after `ffc79002`
+
+An independent reviewer, a model, which had written none of these tests. It read each hunk that removes or alters a line. The verdicts are by reading, unless they name runs.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `FullFollowerStopsCreates`, `VoterWithoutMemoryStopsItsGroup`, `FullServersEndADump` | Expected failures became ordinary tests, or were deleted. Only a dump whose cut keeps no page was fixed. | **Weaker, restored** as expected failures and known issues. [The argument](memory-accounting.md#what-the-limit-still-refuses) assumes the present design, and names others that were not built. The ordinary tests stay. |
+| `TestCallThatOnlyALostPartitionCanDecideWaitsForIt` | An expected failure became an assertion of the wait, without a fix. | Accepted. [The proof](quota-refusals.md#a-wait-that-no-design-avoids) holds for any design in which making room waits for no other partition, and the test runs both of its histories. |
+| `TestFullServerKeepsTheLatestRemovals`, `TestLackOfMemoryOnAFollowerPurgesTheOldestTrash`, `TestPurgeKeepsUpWithConcurrentRemovals` | An empty trash is required at 100% of the limit instead of 92%. | As strict: the former result was the bug, and 92% has a new bound. A trash that is shorter than its retention is no longer a known issue. Its only alternative is to refuse removals, or a trash on disk. |
+| `TestDumpFailsAtTheMemoryLimit`, `TestDumpHoldsNoDeletedPagesAtTheMemoryLimit` | Their cuts keep pages. | As strict. The assertions are unchanged. |
+| `TestMemorySoak`, which CI skips | Six servers in cgroups, the loss of a zone, and samples throughout each event. | Stricter. Its bound no longer comes from the budget that the server reports. |
+| `KnownBugInvisibleAppendStarvesBesideAppends` | Replaced by `TestRepeatedWriteAtTheEndSucceedsBesideAppends`. | **Narrower, unchanged.** It needs no mount, so no test repeats the system call beside a busy appender. The former test made each attempt wait for another append, which no turn can serve. |
+| The tests of stalled and late write-backs, in `contents` and `test/mount` | Another client's `write` supersedes only its own bytes. | As strict. Each new result is that of a local disk, and a retry that writes or maps the whole record still wins. Two expected failures have what remains. |
+| `TestAppendAppliesOnceAfterAnOutage`, `TestOpenChecksThePermissionsAndTheType`, `TestCallsOnStalledStorageTimeOut` | Success replaces `EIO`, `EEXIST` and a timeout of `statfs`. | Stricter; the former results were the bugs. `TestUnmountNeedsNoStorage` has the `statfs`. |
+| `TestMovesStarveNoCallAtTheQuota` | Three creates in the same 3 s, each of which may succeed. | Stricter. The former test ignored the result. |
+| `TestCoordinatorThatCannotCommitRefusesTransactions` | Stalled instead of full disks, and 32 calls instead of one. | Stricter in its calls. `TestLeaderRefusesWhileItsFollowersCannotWrite` has full disks, for a single partition. |
+| `TestLeaderRefusesWhileARebootedFollowerAwaitsTheOther`, `TestStatusSuggestsNoRecoveryForServersThatAreCutOffFromTheManagers` | One more link is cut. | As strict. Their preconditions were bugs that are fixed. |
+| `runCallers` in `client` | A timeout of 24 h instead of 1 h. | As strict: the bounds on the rate and the longest call are unchanged. |
+| The other expected failures that became strict; `TestRevocationCancelsAPendingCopy`, `TestJobEndsOnlyWithoutRequests`, `TestLargeAppendsCompleteBesideALostPartition` | The same or larger scenarios. | Stricter. |
+| The simulation, and `drawGroupACL` | New kinds of fault and of ACL, so each seed draws other cases. | Broader. No seed was removed. |
+| The fixtures with the default trash; the expected failures with `RequireFailure` | See the previous section. | Stricter. Those of the mount that make a single attempt also passed with a delay of 1.2 s before each step, so load should not hide their bugs. |
+
+### Tests that failed now and then
+
+| Test | Cause | Change |
+|---|---|---|
+| `TestFullFollowerStopsCreatesUntilAServerHasRoom`, in about 1 of 100 runs | A create succeeded up to 0.4 ms before the managers had the leader's report of the new members. | It lists the members 10 ms later, in virtual time. |

@@ -20,6 +20,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/internal/metadata/btree"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
 	"github.com/mulberry-render-works/rangefs/internal/server"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 	"github.com/mulberry-render-works/rangefs/internal/tool/dump"
 )
@@ -380,22 +381,43 @@ func TestDumpFailsAtTheMemoryLimit(t *testing.T) {
 	})
 }
 
+func TestKnownBugFullServersEndADump(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		knownbug.RequireFailure(t, "dump-fails-at-memory-limit", dumpBesideGrowth(t, 2<<20))
+	})
+}
+
 func TestDumpThatKeepsNoPagesOutlastsTheMemoryLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) { require.NoError(t, dumpBesideGrowth(t, 0)) })
 }
 
+// startWithFullFollower takes a follower of the root's partition to 90% of its memory limit, and returns its name.
+func startWithFullFollower(t *testing.T) (cluster *testcluster.Cluster, fileSystem *client.FileSystem, name string) {
+	cluster, fileSystem = startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}, client.FileSystemOptions{}, 0)
+	root := findOwner(t, cluster, client.RootInode)
+	name = root.Replicas[slices.IndexFunc(root.Replicas, func(r *pb.ReplicaInfo) bool { return r.ServerName != root.LeaderName })].ServerName
+	cluster.GetNode(name).MemoryUsage.Store(90 << 30)
+	return cluster, fileSystem, name
+}
+
+func TestKnownBugFullFollowerStopsCreates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, fileSystem, _ := startWithFullFollower(t)
+		time.Sleep(time.Second)
+		knownbug.RequireFailure(t, "full-follower-stops-creates", getError(fileSystem.Create(t.Context(), "/new", 0o644)))
+	})
+}
+
 func TestFullFollowerStopsCreatesUntilAServerHasRoom(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster, fileSystem := startWithDirectories(t, testcluster.Config{Server: server.Config{MemoryLimit: 100 << 30}}, client.FileSystemOptions{}, 0)
-		root := findOwner(t, cluster, client.RootInode)
-		name := root.Replicas[slices.IndexFunc(root.Replicas, func(r *pb.ReplicaInfo) bool { return r.ServerName != root.LeaderName })].ServerName
-		cluster.GetNode(name).MemoryUsage.Store(90 << 30)
+		cluster, fileSystem, name := startWithFullFollower(t)
 		for _, delay := range []time.Duration{time.Second, time.Minute} {
 			time.Sleep(delay)
 			require.ErrorIs(t, getError(fileSystem.Create(t.Context(), "/new", 0o644)), syscall.ENOSPC)
 		}
 		cluster.AddServer()
 		testcluster.WaitUntil(t, 15*time.Second, "a file is created", func() bool { return getError(fileSystem.Create(t.Context(), "/new", 0o644)) == nil })
+		time.Sleep(10 * time.Millisecond) // The leader applies the change of members before it reports it to the managers.
 		require.False(t, hasReplicaOn(findOwner(t, cluster, client.RootInode), name))
 	})
 }

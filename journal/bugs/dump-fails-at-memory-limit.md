@@ -29,4 +29,4 @@ These were considered, and none was built:
 
 ## Test
 
-`TestDumpThatKeepsNoPagesOutlastsTheMemoryLimit`, and `TestDumpFailsAtTheMemoryLimit` for the eviction.
+`TestDumpThatKeepsNoPagesOutlastsTheMemoryLimit`, and `TestDumpFailsAtTheMemoryLimit` for the eviction. `TestKnownBugFullServersEndADump` shows what remains.

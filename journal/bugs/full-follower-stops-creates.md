@@ -1,6 +1,6 @@
 # One full follower stops the creates of its partitions
 
-A review of the project's records, by a model, listed it. It [follows from the limit](../memory-accounting.md#what-the-limit-still-refuses), and
+A review of the project's records, by a model, listed it. It is open, as [the cost of a design](../memory-accounting.md#what-the-limit-still-refuses): `TestKnownBugFullFollowerStopsCreates`.
 `TestFullFollowerStopsCreatesUntilAServerHasRoom` asserts the documented behaviour.
 
 While one server is at 90% of its memory limit, creates fail with `ENOSPC` in each partition with a replica on it, although a majority has memory.

@@ -35,4 +35,4 @@ While a voter refuses, its group has one current copy fewer, and a further fault
 
 ## Test
 
-`TestVoterRefusesSnapshotUntilItHasMemory` and `TestVoterThatTheQuorumNeedsRefusesSnapshotWithoutMemory`. The second asserts the cost, which [follows from the limit](../memory-accounting.md#what-the-limit-still-refuses).
+`TestVoterRefusesSnapshotUntilItHasMemory` and `TestVoterThatTheQuorumNeedsRefusesSnapshotWithoutMemory`. The second asserts [the cost](../memory-accounting.md#what-the-limit-still-refuses), which `TestKnownBugVoterWithoutMemoryStopsItsGroup` lists as open.

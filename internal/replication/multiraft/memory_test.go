@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 )
 
 // restartVoterWithoutMemory leaves the last node in need of a snapshot, and returns the leader's count.
@@ -56,6 +57,16 @@ func TestVoterThatTheQuorumNeedsRefusesSnapshotWithoutMemory(t *testing.T) {
 			}, checkpointOften)
 		})
 	}
+}
+
+func TestKnownBugVoterWithoutMemoryStopsItsGroup(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		restartVoterWithoutMemory(c)
+		c.nodes[1].crash()
+		time.Sleep(2 * refusedSizeLifetime)
+		_, err := c.increment(c.nodes[0].group())
+		knownbug.RequireFailure(t, "voter-snapshot-passes-memory-limit", err)
+	}, checkpointOften)
 }
 
 func TestRefusedSnapshotSizeExpires(t *testing.T) {
