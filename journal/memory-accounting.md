@@ -78,7 +78,8 @@ It passed 23 minutes on four cores, most of them shared with other tests: 18.8 m
 | Repair, in which one server takes all replicas of its zone | 56%, with the fullest server never below 86% of its budget | 51 |
 | Return after the repair | 98% | 73 |
 
-The highest resident size was 312 MiB. Live rows grew from about 26 to 44 MiB per server as the rate rose. Purged files with contents stay for two minutes, which may explain that; it was not measured.
+The highest resident size was 312 MiB. Live rows grew from about 26 to 44 MiB per server as the rate rose. That is no leak: purged files with contents stay for two minutes.
+In a further run of one round, the live rows of all servers rose from 168 to 276 MiB, and were back at 166 MiB 2.5 minutes after the churn had stopped.
 
 Four earlier runs did not finish. One had a wrong check: it required a full trash after replicas had moved to an empty server. One read the peak of a killed server, and two were stopped for newer code. One of those, before the
 [fix of the purge](bugs/repair-purges-too-much.md) and on overloaded cores, lost about 30% of the trash at the return of a zone, with a peak of 327 MiB. The trash of the returning servers hid that from the check, which therefore now
