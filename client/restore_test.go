@@ -3,6 +3,7 @@ package client_test
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -232,6 +234,59 @@ func TestSelectiveRemovalIsNoInterruptedOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestKnownBugRestoreMisjudgesEarlierRemovals(t *testing.T) {
+	// Each case changes the shot, and returns whether the restore must give the tree from before that.
+	for name, change := range map[string]func(*fixture, *client.FileSystem) (isPartOfRemoval bool){
+		"a directory gets a name between two runs": func(f *fixture, fileSystem *client.FileSystem) bool {
+			f.removeNames(fileSystem.WithProcessID(1), "shot", "shot/e", selectAll)
+			f.createAll(fileSystem.WithProcessID(3), "shot/lock")
+			require.NoError(f.t, fileSystem.WithProcessID(3).Unlink(f.ctx, "shot/lock"))
+			return true
+		},
+		"the first run has an unknown process": func(f *fixture, fileSystem *client.FileSystem) bool {
+			f.removeNames(fileSystem, "shot", "shot/e", selectAll)
+			return true
+		},
+		"a selective removal takes the first files": func(f *fixture, fileSystem *client.FileSystem) bool {
+			f.removeNames(fileSystem.WithProcessID(1), "shot", "", func(path string) bool { return path == "shot/c/1" })
+			return false
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+				u := f.open(client.Config{})
+				f.createAll(u.FileSystem, shotPaths...)
+				expectedCount := len(f.describeTree(u, "shot"))
+				if !change(f, u.FileSystem) {
+					expectedCount = len(f.describeTree(u, "shot"))
+				}
+				time.Sleep(time.Second)
+				f.removeNames(u.WithProcessID(2), "shot", "", selectAll)
+				f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{})
+				var violation error
+				if count := len(f.describeTree(u, "shot")); count != expectedCount {
+					violation = fmt.Errorf("the restored tree has %d names, expected %d", count, expectedCount)
+				}
+				knownbug.RequireFailure(t, "restore-omits-earlier-run", violation)
+			})
+		})
+	}
+}
+
+func TestKnownBugRestoreRevivesTheJournalOfAnUnknownProcess(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, client.FileSystemOptions{}, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.createAll(u.WithProcessID(0), "shot/", "shot/journal")
+		require.NoError(t, u.WithProcessID(0).Unlink(f.ctx, "shot/journal"))
+		f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{})
+		var violation error
+		if getError(u.Stat(f.ctx, "shot/journal")) == nil {
+			violation = errors.New("the journal of a committed transaction is back")
+		}
+		knownbug.RequireFailure(t, "restore-rolls-back-sqlite", violation)
+	})
 }
 
 // No listing shows where these removals begin: each name has its own client, or the client has forgotten the directory.

@@ -20,3 +20,7 @@ It also takes the runs that started at the same directory and skipped no file. S
 
 `TestInterruptedAndRepeatedRemovalIsOneRemoval`, `TestRemovalsByTwoClientsInTurnAreOneRemoval`, `TestRecursiveRemovalInAnyOrderIsContinuedByItsRepetition` and
 `TestRestoreJoinsTheRunsOfAnInterruptedRemoval`. `TestSelectiveRemovalIsNoInterruptedOne` has the other direction.
+
+## Still open
+
+`TestKnownBugRestoreMisjudgesEarlierRemovals` has three of [the limits](../restore-of-one-removal.md#limits). Joining more runs [revived a journal](restore-revives-earlier-removals.md).

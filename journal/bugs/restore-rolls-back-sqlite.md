@@ -19,3 +19,7 @@ A restore takes only the names of the directory's own removal, and no temporary 
 ## Test
 
 `TestRestoreOmitsWhatPrecededTheRemoval`, `TestSlowRemovalBesideListingsIsOneRemoval`, `TestRestoreOfADirectoryOmitsTemporaryFiles`, `TestRestoreGivesARepositoryAsItWasBeforeItsRemoval`.
+
+## Still open
+
+The journal of a caller that the mount cannot see returns (`TestKnownBugRestoreRevivesTheJournalOfAnUnknownProcess`). Counting all such callers as one process was tried, and left their ordinary files in the trash.
