@@ -25,7 +25,7 @@ const (
 	// 700 ms, the longest round trip between live peers.
 	maxPrecedingCampaigns = 3
 	// While a voter's disk is slow, an election gets slowElectionTimeout. That doubles with each term that commits nothing,
-	// up to maxSlowElectionDoublings times, and so comes to exceed the two syncs that the election needs.
+	// up to maxSlowElectionDoublings times, and so comes to exceed the two syncs that the election needs. It starts at two of this store's own.
 	slowElectionTimeout      = time.Second
 	maxSlowElectionDoublings = 5
 
@@ -187,7 +187,7 @@ func (g *Group) stepWritableQuorum(b *groupBatch, sender *member, m *message) {
 // startSlowElectionTimeout runs when this replica requests or grants a vote, or grants a pre-vote.
 func (g *Group) startSlowElectionTimeout() {
 	failedTermCount := g.term - min(g.term, g.appliedTerm+1)
-	timeout := slowElectionTimeout << min(failedTermCount, maxSlowElectionDoublings)
+	timeout := max(slowElectionTimeout<<min(failedTermCount, maxSlowElectionDoublings), 2*time.Duration(g.host.slowSyncDuration.Load()))
 	g.election.slowElectionEnd = g.host.clock.Now() + timeout + rand.N(timeout/2)
 }
 

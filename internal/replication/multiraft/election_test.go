@@ -320,3 +320,20 @@ func TestElectionEndsWhileSyncsAreSlow(t *testing.T) {
 		}
 	}
 }
+
+// Each store has had a sync of 3 s, so it knows how long a vote takes.
+func TestElectionAfterSlowSyncsTakesOneTerm(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.createGroups(1, c.nodes...)
+		c.waitForQuiescence(c.nodes...)
+		for _, n := range c.nodes {
+			n.disk.SetSyncLatency(3 * time.Second)
+		}
+		c.mustIncrement(c.nodes[0], 1)
+		time.Sleep(4 * time.Second)
+		term := c.nodes[0].group().Status().Term
+		c.nodes[0].crash()
+		time.Sleep(15 * time.Second)
+		require.Equal(t, term+1, c.waitForLeader(c.nodes[1:]...).group().Status().Term)
+	})
+}

@@ -108,6 +108,8 @@ type Host struct {
 	// These are the same for those that have called SetMemoryCritical and SetMemoryLow.
 	criticalPeers, lowMemoryPeers atomic.Pointer[[]uint64]
 	isDiskStalled                 atomic.Bool
+	// slowSyncDuration is the time.Duration of the longest recent slow sync, up to downDiskThreshold, or zero.
+	slowSyncDuration atomic.Int64
 	// isLogFull is true while new entries wait for the checkpoint that is being written.
 	isLogFull, isWritingCheckpoint atomic.Bool
 	isCheckpointStalled            atomic.Bool

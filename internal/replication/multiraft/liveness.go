@@ -27,6 +27,8 @@ const (
 	stalledDiskThreshold = time.Second
 	// From downDiskThreshold, a store counts toward no majority for new entries. It exceeds a sync of a disk that is only slow.
 	downDiskThreshold = 5 * time.Second
+	// slowSyncMemory is how long a disk that is no longer slow predicts the syncs of an election.
+	slowSyncMemory = 2 * downDiskThreshold
 	// A slow disk is still the faster one if it completes fasterSyncCount syncs during one of this store.
 	fasterSyncCount = 3
 )
@@ -77,6 +79,11 @@ func (h *Host) runLiveness() {
 			stall := max(syncStall, now-logFullSince)
 			if stall >= slowDiskThreshold {
 				slowUntil = now + slowDiskPeriod
+			}
+			if now >= slowUntil+slowSyncMemory {
+				h.slowSyncDuration.Store(0)
+			} else if syncStall >= slowDiskThreshold {
+				h.slowSyncDuration.Store(max(h.slowSyncDuration.Load(), int64(min(syncStall, downDiskThreshold))))
 			}
 			h.isDiskSlow.Store(now < slowUntil)
 			h.isDiskDown.Store(syncStall >= downDiskThreshold || h.isCheckpointStalled.Load())
