@@ -84,7 +84,7 @@ the former machine starts again only after the new one has acknowledged a write.
 | The same, also after a kill | | | A loss |
 
 The last loss, and those of a former machine that runs between the copy and the move, need a copy that its counter vouches for, and whose unwitnessed frames outnumber the witnessed ones of the new machine. Restarts no longer add to
-them without bound, and a test of the last row loses nothing, since a real catch-up writes several frames. Closing it takes a sequence that names the machine, or a moved store that waits for the managers' leader, which would block their rebuild.
+them without bound, but a copy that the managers accept can. That is [an open bug](bugs/copy-outgrows-unreported-move.md).
 
 ## What remains
 

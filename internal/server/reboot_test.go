@@ -1,6 +1,9 @@
 package server_test
 
 import (
+	"context"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -282,6 +285,39 @@ func TestCopyOnFormerMachineDoesNotServeAfterRestarts(t *testing.T) {
 			})
 		})
 	}
+}
+
+// The managers get no heartbeat from the new machine, so they accept the copy. Its writes then outnumber the witnessed ones.
+func TestKnownBugCopyOutgrowsAnUnreportedMove(t *testing.T) {
+	runReboot(t, func(t *testing.T, f rebootFixture) {
+		moved, lagging := f.first, f.second
+		moved.Kill()
+		formerDisk, formerMachineID := moved.Disk, moved.MachineID
+		moved.Disk, moved.MachineID, moved.SkipManagerWitnesses = formerDisk.Clone(), "another machine", true
+		f.cutFromManagers(moved)
+		moved.Start()
+		time.Sleep(26 * time.Second)
+		lagging.Kill()
+		require.NoError(t, f.createFile("/acknowledged"))
+		runOnEach([]*testcluster.Node{moved, f.leader}, (*testcluster.Node).LosePower)
+		time.Sleep(time.Minute) // Its buffered heartbeats are lost.
+		f.cluster.Network.HealAll()
+		moved.Disk, moved.MachineID = formerDisk, formerMachineID
+		moved.Start()
+		for index := range 30 { // Each change of the catalog is a write.
+			ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+			_ = f.cluster.Admin.BlockClient(ctx, fmt.Sprint("192.0.2.", index+1)) // It takes effect, but waits for the servers that are down.
+			<-ctx.Done()
+			cancel()
+		}
+		moved.Kill()
+		runOnEach([]*testcluster.Node{moved, lagging}, (*testcluster.Node).Start)
+		err := f.statFile("/acknowledged")
+		if errors.Is(err, client.ErrUnavailable) {
+			err = nil
+		}
+		knownbug.RequireFailure(t, "copy-outgrows-unreported-move", err)
+	})
 }
 
 // The failed start erases the record, and the next run catches up from its peers. No witness can tell that the backup is old.
