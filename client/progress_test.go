@@ -164,12 +164,26 @@ func (f *fixture) createContendedNames(create func(u user, path string) error) (
 	return paths
 }
 
+// measureContention returns the calls per second of a single caller and of callerCount callers, and the longest call of those.
+func (f *fixture) measureContention(l latencies, callerCount, callCount int, call func(u user, random *rand.Rand) error) (singleRate, rate float64, longest time.Duration) {
+	f.setLatencies(l)
+	singleRate, _ = f.runCallers(1, 10, call)
+	rate, longest = f.runCallers(callerCount, callCount, call)
+	f.t.Logf("%.3f calls/s alone; %.3f calls/s and at most %s with %d callers", singleRate, rate, longest, callerCount)
+	return singleRate, rate, longest
+}
+
+// requireCombinedProgress is requireFairProgress for calls that join the transactions of older ones. Each that does so raises the rate,
+// and delays nobody. So the rate does not bound the wait of a call that misses those transactions between two of its requests.
+func (f *fixture) requireCombinedProgress(l latencies, callerCount, callCount int, call func(u user, random *rand.Rand) error) {
+	singleRate, rate, longest := f.measureContention(l, callerCount, callCount, call)
+	require.Greater(f.t, rate, 2*singleRate)
+	require.Less(f.t, longest.Seconds(), float64(callerCount)/singleRate, "a call waits for at most one call of each other caller")
+}
+
 // requireFairProgress compares callerCount contending callers with a single one.
 func (f *fixture) requireFairProgress(l latencies, callerCount, callCount int, call func(u user, random *rand.Rand) error) {
-	f.setLatencies(l)
-	singleRate, _ := f.runCallers(1, 10, call)
-	rate, longest := f.runCallers(callerCount, callCount, call)
-	f.t.Logf("%.3f calls/s alone; %.3f calls/s and at most %s with %d callers", singleRate, rate, longest, callerCount)
+	singleRate, rate, longest := f.measureContention(l, callerCount, callCount, call)
 	require.Greater(f.t, rate, singleRate/2)
 	require.Less(f.t, longest.Seconds(), 3*float64(callerCount)/rate, "a call waits for about one call of each other caller")
 }
@@ -264,7 +278,11 @@ func TestContentionDoesNotHalveTheRateOfAnyKindOfMutation(t *testing.T) {
 				u := f.open(client.Config{})
 				f.check(u.Create(f.ctx, "/3/file", 0o644))
 				require.NoError(t, u.Rename(f.ctx, "/3/file", "/1/file"))
-				f.requireFairProgress(l, *contendingCallerCount, 1, func(u user, random *rand.Rand) error { return call(f, u, random) })
+				requireProgress := f.requireFairProgress
+				if l.roundTrip > l.sync && (kind == "replace a file" || kind == "replace a link") {
+					requireProgress = f.requireCombinedProgress
+				}
+				requireProgress(l, *contendingCallerCount, 1, func(u user, random *rand.Rand) error { return call(f, u, random) })
 			})
 		})
 	}

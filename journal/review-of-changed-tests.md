@@ -297,3 +297,4 @@ An independent reviewer, a model, which had written none of these tests. It read
 | Test | Cause | Change |
 |---|---|---|
 | `TestFullFollowerStopsCreatesUntilAServerHasRoom`, in about 1 of 100 runs | A create succeeded up to 0.4 ms before the managers had the leader's report of the new members. | It lists the members 10 ms later, in virtual time. |
+| `TestContentionDoesNotHalveTheRateOfAnyKindOfMutation`, in 5% of the runs: the replacements of a file or a link with round trips of 50 ms | The bound on the longest call fell as the rate rose. Calls that join an older transaction raise the rate without delaying anybody, so a call of 3.6 s failed a run at 14 calls/s, and one of 5.2 s passed at 8 calls/s. A trace of a failed run had no starvation: the last of the first 16 calls ended with the eighth transaction. | **Looser in one bound, stricter in the other**, for those two of 28 cases. The longest call is below one uncontended call of each caller, about 9 s instead of 3.4 to 7.4 s. The rate exceeds twice that of one caller, instead of half. In 1,200 runs, the extremes were 0.63 of the first bound and 2.9 times that rate. It fails 20 of 20 runs without the joining, which the former bounds accepted. If a retry loses its age, it does not end within 40 s. The reviewer made this change itself. |
