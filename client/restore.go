@@ -322,7 +322,7 @@ func findUnchangedIndex(entries []TrashEntry, firstIndex int) (unchangedIndex in
 	for index, entry := range entries[:min(firstIndex+1, len(entries))] {
 		if entry.removalID == 0 { // A rename has replaced it, or it was temporary.
 			unchangedIndex = index + 1
-		} else if entry.directoryModifyTime > expectedTime {
+		} else if entry.directoryModifyTime != expectedTime { // rsync and tar set it back.
 			unchangedIndex = index
 		}
 		expectedTime = max(entry.RemovalTime.UnixNano(), entry.directoryModifyTime+1) // Each change advances the time.
@@ -332,31 +332,31 @@ func findUnchangedIndex(entries []TrashEntry, firstIndex int) (unchangedIndex in
 
 // findInterruptedRemovals returns a test for the entries before firstIndex: whether an earlier run of the removal that begins there has
 // removed them. Such a run has started at the same directory, so it has the same depth. It has skipped no file, and the directory has
-// got no name since. depth is that of the last run if it has no entry here.
+// only lost names since. depth is that of the last run if it has no entry here.
 func findInterruptedRemovals(entries []TrashEntry, firstIndex int, depth uint32) (isInterrupted func(index int) bool) {
 	if firstIndex < len(entries) {
 		depth = cmp.Or(entries[firstIndex].removalDepth, depth)
 	}
 	unchangedIndex := findUnchangedIndex(entries, firstIndex)
-	var remainingFiles []TrashEntry
-	if unchangedIndex < firstIndex {
-		remainingFiles = slices.DeleteFunc(slices.Clone(entries[firstIndex:]), func(entry TrashEntry) bool { return entry.isHidden || entry.Type.IsDir() })
-	}
-	compareNames := func(a, b TrashEntry) int { return cmp.Compare(a.Name, b.Name) }
-	slices.SortFunc(remainingFiles, compareNames)
-	for index := 1; index < len(remainingFiles); index++ { // Each gets the lowest number up to its name.
-		remainingFiles[index].Inode = min(remainingFiles[index].Inode, remainingFiles[index-1].Inode)
-	}
-	isSelective, mayUseInodeOrder := map[uint32]bool{}, len(entries)-unchangedIndex > inodeOrderThreshold
-	for _, entry := range entries[unchangedIndex:firstIndex] {
-		precedingCount, _ := slices.BinarySearchFunc(remainingFiles, entry, compareNames)
-		if entry.removalDepth == depth && precedingCount > 0 && (!mayUseInodeOrder || remainingFiles[precedingCount-1].Inode < entry.Inode) {
-			isSelective[entry.removalID] = true
+	// A run has skipped a file if that was removed later, by any run, and precedes one of its own in each order that rm may use.
+	skipsByName, skipsByInode, mayUseInodeOrder := map[uint32]bool{}, map[uint32]bool{}, len(entries)-unchangedIndex > inodeOrderThreshold
+	var leastName string
+	var leastInode uint64
+	for _, entry := range slices.Backward(entries[unchangedIndex:]) {
+		if leastName != "" && leastName < entry.Name {
+			skipsByName[entry.removalID] = true
+		}
+		if !mayUseInodeOrder || leastInode != 0 && leastInode < entry.Inode {
+			skipsByInode[entry.removalID] = true
+		}
+		if !entry.isHidden && !entry.Type.IsDir() {
+			leastName, leastInode = min(cmp.Or(leastName, entry.Name), entry.Name), min(cmp.Or(leastInode, entry.Inode), entry.Inode)
 		}
 	}
 	return func(index int) bool {
 		entry := &entries[index]
-		return index >= unchangedIndex && entry.removalDepth == depth && (entry.isRecursiveRemoval || !isSelective[entry.removalID])
+		isSelective := skipsByName[entry.removalID] && skipsByInode[entry.removalID]
+		return index >= unchangedIndex && entry.removalDepth == depth && (entry.isRecursiveRemoval || !isSelective)
 	}
 }
 

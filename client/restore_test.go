@@ -217,6 +217,11 @@ func TestSelectiveRemovalIsNoInterruptedOne(t *testing.T) {
 			require.NoError(f.t, fileSystem.WithProcessID(1).Rename(f.ctx, "shot/f.tmp", "shot/f"))
 			f.removeNames(fileSystem.WithProcessID(1), "shot", "", func(path string) bool { return path == "shot/b" || path == "shot/d" })
 		},
+		"a file is created afterwards, and the time is set back": func(f *fixture, fileSystem *client.FileSystem) {
+			f.removeNames(fileSystem.WithProcessID(1), "shot", "", func(path string) bool { return path == "shot/b" || path == "shot/d" })
+			f.createAll(fileSystem, "shot/f")
+			require.NoError(f.t, fileSystem.Chtimes(f.ctx, "shot", time.Unix(1, 0), time.Unix(1, 0)))
+		},
 		"its process is unknown": func(f *fixture, fileSystem *client.FileSystem) {
 			f.removeNames(fileSystem, "shot", "", func(path string) bool { return path == "shot/b" || path == "shot/d" })
 		},
@@ -234,6 +239,21 @@ func TestSelectiveRemovalIsNoInterruptedOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRemovalThatSkippedAFileOfAnInterruptedRunIsSelective(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u := f.open(client.Config{})
+		f.createAll(u.FileSystem, "shot/", "shot/db", "shot/db-journal", "shot/frame")
+		f.removeNames(u.WithProcessID(1), "shot", "", func(path string) bool { return path == "shot/db-journal" })
+		expected := f.describeTree(u, "shot")
+		for index, stopPath := range []string{"shot/frame", ""} {
+			time.Sleep(time.Second)
+			f.removeNames(u.WithProcessID(uint32(2+index)), "shot", stopPath, selectAll)
+		}
+		require.Equal(t, 1, f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{}))
+		require.Equal(t, expected, f.describeTree(u, "shot"))
+	})
 }
 
 func TestKnownBugRestoreMisjudgesEarlierRemovals(t *testing.T) {

@@ -57,7 +57,7 @@ first run from `ls; rm FILE`. Something does: there the process that lists is no
 Each entry has a *depth*: the count of consecutive directories, from its own upwards, which its remover had listed. The first page of a listing names the parent for that. Two runs from the same
 top directory have equal depths everywhere, also in a subdirectory that only one of them reached, so each directory decides by itself, and a resumed restore decides alike.
 
-A run has skipped a file if the last run removed one with an earlier name. Above 10,000 entries, which GNU `rm` sorts by inode number, it must precede in that order too. The directory must also have got no name since the run,
+A run has skipped a file if any later one removed a file with an earlier name. Above 10,000 entries, which GNU `rm` sorts by inode number, it must have skipped one in that order too. The directory must also be unchanged since the run,
 which its modification time in the entries shows. The first version lacked that condition and always required both orders, and so [revived a journal](bugs/restore-revives-earlier-removals.md). A skipped subdirectory is no evidence, since `rm -r` goes on after one that it may not change. `rangefs rm -r` has several pages in flight, and so
 declares itself instead. A process that has created a file in the directory gets no depth, or the restore would bring back every checkpoint that it had rotated.
 
@@ -84,7 +84,8 @@ Each response states the cluster version in 3 bytes, since a server of version 3
 ## Limits
 
 - A selective remover that starts at the same directory, and takes only the first files of some directory, makes the calls of an interrupted `rm -r`. Its names return.
-- If a directory gets a name between two runs, or during the first, its earlier names stay in the trash. So do those of a first run if the mount lists over 8,192 other directories during the last.
+- Above 100,000 entries GNU `rm` proceeds in batches, so its interrupted run follows neither order, and stays a removal of its own (by reading).
+- If a directory gets a name, loses one by a move, or gets another time between two runs, or during the first, its earlier names stay in the trash. So do those of a first run if the mount lists over 8,192 other directories during the last.
 - A remover on a mount that works on one directory with several threads can leave gaps when it is interrupted. That run stays a removal of its own.
 - A restore does not notice that the trash has lost names of an earlier run, except in the directories which that run removed.
 - Callers that the mount cannot see count as one process. A listing by one of them ends the stalled removal of another, their journals are not marked, and their runs are not joined.

@@ -19,3 +19,8 @@ A run counts only if the directory has got no name since. Below 10,000 names, an
 ## Test
 
 `TestSelectiveRemovalIsNoInterruptedOne`.
+
+## Two gaps of that fix
+
+Another tester, a model, revived a journal again. A skipped file was sought only in the last run, so an interrupted one that had removed the database hid it. And only a later modification time counted as a change,
+although `rsync -a` sets it back. Every later entry now counts, and so does any other time. Tests: `TestRemovalThatSkippedAFileOfAnInterruptedRunIsSelective`, and a case of `TestSelectiveRemovalIsNoInterruptedOne`.
