@@ -106,7 +106,7 @@ func TestWriteBackReplacesOnlyChangesThatPrecedeTheEndOfItsJob(t *testing.T) {
 		{"end change refresh commit store", false, contents.JobFailed, "RR.a"},
 		{"end change refresh drop store", false, contents.JobFailed, "aaaa"},
 		{"end change refresh restart store", false, contents.JobFailed, "aaaa"},
-		{"end truncate refresh store", false, contents.JobNotFailed, "\x00\x00\x00\x00"},
+		{"end truncate refresh store", false, contents.JobFailed, "\x00\x00\x00\x00"},
 		{"end change store", true, contents.JobFailed, "RR.."},
 		{"end change store", true, contents.JobOutcomeUnknown, "RRaa"},
 		{"end change store", true, contents.JobNotFailed, "RRaa"},
@@ -143,6 +143,28 @@ func TestWriteBackReplacesOnlyChangesThatPrecedeTheEndOfItsJob(t *testing.T) {
 	}
 }
 
+// The other client's change may precede the exit.
+func TestSuccessfulJobLosesOnlyBytesThatAnotherClientHasChanged(t *testing.T) {
+	for expected, change := range map[string]func(*fixture, *contents.File){
+		"aa":         func(f *fixture, other *contents.File) { f.truncate(other, 2) },
+		"aa\x00\x00": func(f *fixture, other *contents.File) { f.truncate(other, 2); f.truncate(other, 4) },
+		"aaaa":       func(f *fixture, other *contents.File) { f.commit(other, "....", 0) }, // As a compaction by 65ef5a25.
+		"R.aa":       func(f *fixture, other *contents.File) { f.commit(other, "R.", 0) },
+	} {
+		t.Run(expected, func(t *testing.T) {
+			runWithCluster(t, func(t *testing.T, f *fixture) {
+				m, other, job := f.addMachine(contents.Config{}), f.open(f.observer), &fakeJob{}
+				f.commit(other, "....", 0)
+				file := f.openForJob(m, other.Info().Inode, job)
+				change(f, other)
+				job.hasEnded.Store(true)
+				require.NoError(t, errors.Join(file.WriteChanges(f.ctx, []byte("aaaa"), []byte("...."), 0), m.CommitAll(f.ctx)))
+				require.Equal(t, expected, f.readCommitted())
+			})
+		})
+	}
+}
+
 // The write-back may have the stores of both jobs.
 func TestEndOfAJobWithoutAStallDoesNotAffectItsNeighbour(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {
@@ -153,7 +175,7 @@ func TestEndOfAJobWithoutAStallDoesNotAffectItsNeighbour(t *testing.T) {
 		f.replaceBytes(other, "R", true)
 		require.NoError(t, file.WriteChanges(f.ctx, []byte("aabb"), []byte("...."), 0))
 		require.NoError(t, neighbour.Sync(f.ctx))
-		require.Equal(t, "Rabb", f.readCommitted())
+		require.Equal(t, "aabb", f.readCommitted())
 	})
 }
 
@@ -168,6 +190,8 @@ func TestOwnMergeAddsNoConflictToALaterWriteBack(t *testing.T) {
 				job.hasEnded.Store(true)
 				if f.replaceBytes(other, " R . R ", isWriteBack); isWriteBack {
 					expected = "aRbbbRa"
+				} else {
+					job.outcome = contents.JobFailed // Otherwise a write of only former values counts as a compaction.
 				}
 				require.NoError(t, errors.Join(file.WriteChanges(f.ctx, []byte("a.....a"), []byte("......."), 0), m.CommitAll(f.ctx)))
 				require.NoError(t, errors.Join(file.WriteChanges(f.ctx, []byte("abbbbba"), []byte("a.....a"), 0), m.CommitAll(f.ctx)))

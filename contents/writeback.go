@@ -1,6 +1,7 @@
 package contents
 
 import (
+	"bytes"
 	"maps"
 	"math"
 	"slices"
@@ -31,13 +32,18 @@ const (
 )
 
 // detectEndedJobs precedes each change of the view, whose version without a change of this FileSystem is nextVersion. A job that
-// still runs has no retry in that version. One that has ended departs with the former view. It requires mutex.
+// still runs has no retry in that version, and any write-back may have its stores. Once all have ended, they depart with the former
+// view. It requires mutex.
 func (s *inodeState) detectEndedJobs(nextVersion uint64) {
 	if s.view == nil || s.view.getVersion() == nextVersion {
 		return
 	}
+	hasRunningJob := false
 	for h := range s.handles {
-		if h.job == nil || !h.job.HasEnded() {
+		hasRunningJob = hasRunningJob || h.job != nil && !h.job.HasEnded()
+	}
+	for h := range s.handles {
+		if h.job == nil || hasRunningJob {
 			h.jobEnd = nil
 			continue
 		}
@@ -93,11 +99,16 @@ type mergedRange struct {
 	changedCount, supersededCount, mappedCount uint64
 }
 
-// checkTruncation fails for abandoned write-backs that a truncation or a hole has followed. A merge omits what that has removed, so
-// its ranges do not show it.
+// expectsNoRetry reports whether a write-back has met no stall, and may have the stores of a job that has not failed.
+func (current conditions) expectsNoRetry() bool {
+	return !current.isOverdue && !current.hasFailedWriter && slices.ContainsFunc(current.jobs, func(job Job) bool { return job.GetOutcome() != JobFailed })
+}
+
+// checkTruncation fails for abandoned write-backs that the truncation or hole of a possible retry has followed. The extents do not
+// show the removal of a hole, to which the job may have stored.
 func (c *commit) checkTruncation(current conditions) error {
 	d := current.departures[nil]
-	if d == nil || !inode.MayHaveRemovedBytes(current.bases[d].info.Contents.TruncationID, current.view.info.Contents.TruncationID) {
+	if d == nil || !inode.MayHaveRemovedBytes(current.bases[d].info.Contents.TruncationID, current.view.info.Contents.TruncationID) || current.expectsNoRetry() {
 		return nil
 	}
 	dropped := &supersededError{handles: d.handles, isWriteBack: true}
@@ -128,9 +139,16 @@ func (c *commit) mergeRange(current conditions, r client.ByteRange) (*mergedRang
 	if merged.origins = origins; err != nil {
 		return nil, err
 	}
-	states := classifyBytes(base, origins, r)
+	states, expectsNoRetry := classifyBytes(base, origins, r), current.expectsNoRetry()
 	for _, changed := range c.batch.segments {
 		changed = changed.intersect(r.Start, r.End)
+		for _, origin := range origins.intersect(changed.offset, changed.getEnd()) {
+			// Only its values show a compaction by 65ef5a25.
+			start, end := origin.Offset-r.Start, origin.End()-r.Start
+			if expectsNoRetry && bytes.Equal(stored[start:end], changed.intersect(origin.Offset, origin.End()).base) {
+				clear(states[start:end])
+			}
+		}
 		for index, value := range changed.data {
 			position := changed.offset + uint64(index) - r.Start
 			if changed.base != nil && value == changed.base[index] {
@@ -165,11 +183,14 @@ const (
 	byteSuperseded
 )
 
-// classifyBytes compares base with the origins of r. Only a truncation or a hole removes an extent, and checkTruncation covers those.
+// classifyBytes compares base with the origins of r. A removed byte counts as written.
 func classifyBytes(base, origins extentList, r client.ByteRange) []byteState {
 	states := make([]byteState, r.End-r.Start)
 	setState := func(extent client.Extent, state byteState) {
 		copy(states[extent.Offset-r.Start:], slices.Repeat([]byteState{state}, int(extent.Length)))
+	}
+	for _, former := range base.intersect(r.Start, r.End) {
+		setState(former, byteWritten)
 	}
 	for _, origin := range origins {
 		if object.IsMerged(origin.ObjectID) {
@@ -193,11 +214,8 @@ func classifyBytes(base, origins extentList, r client.ByteRange) []byteState {
 
 // mayBeRetry reports whether the mapping that has changed mappedCount of the changedCount bytes of a batch may be the retry of its job.
 func mayBeRetry(current conditions, mappedCount, changedCount uint64) bool {
-	if mappedCount == 0 || current.hasFailedWriter {
-		return mappedCount > 0
-	}
-	if !current.isOverdue { // Without a stall, a job must not lose its stores for the failure of another.
-		return !slices.ContainsFunc(current.jobs, func(job Job) bool { return job.GetOutcome() != JobFailed })
+	if mappedCount == 0 || current.hasFailedWriter || !current.isOverdue {
+		return mappedCount > 0 && !current.expectsNoRetry()
 	}
 	// A job can be run again although it exits with 0.
 	return 2*mappedCount > changedCount || slices.ContainsFunc(current.jobs, func(job Job) bool { return job.GetOutcome() != JobNotFailed })

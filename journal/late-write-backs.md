@@ -33,8 +33,9 @@ Only the end of the job separates the first pair. Nothing separates the second, 
 ## Design
 
 - A `Job` is the processes that have opened, closed or synced a writable, mappable handle, or read a page through it. The mount has a pidfd of each.
-- Before the view adopts another client's version, it checks each job. One that still runs has no retry in that version. One that has ended departs with the former view. Its queued write-backs
+- Before the view adopts another client's version, it checks each job. One that still runs has no retry in that version. Once all jobs of the inode have ended, they depart with the former view. The queued write-backs
   get that departure, and so do later ones, until the stale pages have been dropped. That drop writes back whatever the job has stored. No clock takes part.
+- A process whose exit has flushed the handle leaves its job, since no store of it is left. So does one that has ended 10 s before: the handle then has an unknown holder.
 - After a departure, a merge omits the bytes that another client has written. If that was a `write`, the file equals that of a local disk, however the job has ended.
 - Only a conflict with another mapping asks for the exit code, at the time of the merge. The range is dropped if the job has failed. After a stall, so it is if the code is unknown, or if most of the bytes conflict.
 
@@ -51,7 +52,7 @@ A stress test found the last two, and a reading of the code the first. It ran jo
 ## Cost
 
 - A store whose write-back follows the end of its process no longer replaces a byte that another mount has written in the second before. That is the first history above. It already needed a lock or a `stat`, and the second history loses synced data.
-  A truncation in that second drops all stores of such a write-back.
+  A truncation in that second drops all stores of such a write-back if its job has failed. [The first version](bugs/ended-job-drops-other-stores.md) lost more.
 - One descriptor for each process with such a handle, and a `poll` of it for each version of another client. No request.
 - The exit code of a process that its parent has collected needs Linux 6.15. The write-back of a mount of 65ef5a25 has no mark, so it can count as a `write` of its range.
 - The code has grown by about 300 lines.

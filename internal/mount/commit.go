@@ -152,7 +152,9 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 			if w.job.addProcess(c); !w.isFlushed.Swap(true) {
 				file.flushedWriterCount.Add(1)
 			}
-			err = f.commitWriter(c.ctx, w, w.Flush)
+			if err = f.commitWriter(c.ctx, w, w.Flush); err == nil && file.mayHaveDirtyPages() {
+				w.job.removeExitingProcess(c)
+			}
 		}
 		if isOwned := func(held lockRecord) bool { return held.owner == owner }; f.locks.hasLock(file.number, isOwned) {
 			ctx, cancel := context.WithCancel(c.ctx)

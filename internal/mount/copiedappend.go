@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -18,6 +19,9 @@ import (
 // Only the first request of a system call can fail it, and the kernel may omit the later ones. So that request takes all bytes of
 // an append from the caller's memory. See journal/bugs/split-append-reports-uncommitted-bytes.md.
 
+// copyInterruptDelay lets a copy end after a signal. A program that handles it would write the rest as another record.
+const copyInterruptDelay = time.Second
+
 // copiedAppend is a system call of known length that has further requests. Their bytes are already buffered, unless they are cached writes.
 type copiedAppend struct {
 	systemCall systemCall
@@ -25,6 +29,8 @@ type copiedAppend struct {
 	handle     uint64
 	// offset is that of the next request, copiedEnd the end of the buffered bytes, and end that of the system call.
 	offset, copiedEnd, end uint64
+	// err has ended the copy. The request at copiedEnd gets it, so that the system call returns a short count.
+	err error
 }
 
 // advanceCopiedAppend returns nil unless in is a further request of a copiedAppend.
@@ -68,20 +74,25 @@ func readFileSizeLimit(in *fuse.WriteIn) uint64 {
 	return limit
 }
 
-// copyAppend buffers the rest of a system call from buffers, and ends the append that its first request has begun. After a failure,
-// the request with the first missing byte is short, or begins another append.
+// copyAppend buffers the rest of a system call from buffers, and ends the append that its first request has begun. After an unreadable
+// page, the request with the first missing byte is short, or begins another append.
 func (f *fileSystem) copyAppend(c call, w *writer, copied *copiedAppend, buffers []unix.RemoteIovec) {
+	parent, abort := context.WithCancel(context.WithoutCancel(c.ctx))
+	defer abort()
+	defer context.AfterFunc(c.ctx, func() { time.AfterFunc(copyInterruptDelay, abort) })()
 	chunk := make([]byte, min(copied.end-copied.offset, maxTransferSize))
 	for isComplete := true; isComplete && copied.copiedEnd < copied.end; {
 		var sources []unix.RemoteIovec
 		chunk = chunk[:min(copied.end-copied.copiedEnd, maxTransferSize)]
 		sources, buffers = splitBuffers(buffers, len(chunk))
-		count := copyMemory(c.ctx, copied.threadID, chunk, sources)
-		ctx, cancel := f.applyTimeout(c.ctx)
-		if count == 0 || f.changeContents(ctx, c, w, func(target *contents.File) error { return target.AppendPart(ctx, chunk[:count]) }) != nil {
+		count := copyMemory(parent, copied.threadID, chunk, sources)
+		ctx, cancel := f.applyTimeout(parent)
+		if copied.err = parent.Err(); copied.err == nil && count > 0 {
+			copied.err = f.changeContents(ctx, c, w, func(target *contents.File) error { return target.AppendPart(ctx, chunk[:count]) })
+		}
+		if cancel(); copied.err != nil {
 			count = 0
 		}
-		cancel()
 		copied.copiedEnd, isComplete = copied.copiedEnd+uint64(count), count == len(chunk)
 	}
 	if copied.copiedEnd < copied.end {

@@ -60,6 +60,39 @@ type job struct {
 	processes []*process
 	// hasUnknownProcess is set once a caller had no pidfd, as outside the PID namespace.
 	hasUnknownProcess bool
+	// endedPollCount is the number of consecutive polls at which the job had ended.
+	endedPollCount int
+}
+
+// maxEndedPollCount bounds the wait for the write-back of an ended job. A handle that stays open for longer has an unknown holder,
+// such as a daemon.
+const maxEndedPollCount = 10
+
+// expireProcesses is called once per pollInterval. It does nothing if j is nil.
+func (j *job) expireProcesses() {
+	if j == nil {
+		return
+	}
+	hasEnded := j.HasEnded()
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.endedPollCount++; !hasEnded {
+		j.endedPollCount = 0
+	} else if j.endedPollCount >= maxEndedPollCount {
+		j.removeProcesses((*process).hasEnded)
+	}
+}
+
+// removeExitingProcess follows the commit of a FLUSH. If an exit has sent that, no store of its process is left. It does nothing if j is nil.
+func (j *job) removeExitingProcess(c call) {
+	if j == nil {
+		return
+	}
+	if status, err := readThreadStatus(c.threadID); err == nil && status.getField("VmSize") == "" {
+		j.mutex.Lock()
+		defer j.mutex.Unlock()
+		j.removeProcesses(func(p *process) bool { return p.id == c.caller.processID })
+	}
 }
 
 // addProcess adds the caller of c, and removes the processes that have ended. It does nothing if j is nil.

@@ -44,6 +44,9 @@ func (f *fileSystem) startPolling() {
 
 // pollFiles starts the refresh of each file that has changed. With cacheTimeout, it polls a read-only file at that interval.
 func (f *fileSystem) pollFiles() {
+	for _, w := range f.writers.listValues() {
+		w.job.expireProcesses()
+	}
 	files := slices.DeleteFunc(f.files.listValues(), func(file *openFile) bool {
 		return !file.pageVersion.mayHavePages.Load() || file.poll.isRefreshing.Load() ||
 			!file.wasWritable.Load() && time.Since(file.poll.polledAt) < f.cacheTimeout-pollInterval

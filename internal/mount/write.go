@@ -50,6 +50,8 @@ func (f *fileSystem) Write(interrupt <-chan struct{}, in *fuse.WriteIn, data []b
 		if copied != nil && in.Offset < copied.copiedEnd {
 			count = uint32(min(uint64(count), copied.copiedEnd-in.Offset))
 			file.kernelSizes.recordWrite(in.Offset + uint64(count))
+		} else if copied != nil && in.Offset == copied.copiedEnd && copied.err != nil {
+			err = copied.err
 		} else {
 			err = f.applyWrite(c, w, in, data, kind, current, copied)
 		}

@@ -36,6 +36,8 @@ So after an incomplete copy, identical calls are treated as an invisible caller'
 A cached write is not copied, since it has locked a page that may be its source. It arises from `RWF_APPEND` and `fcntl(O_APPEND)` before Linux 6.6. If it is shortened, it ends as an invisible
 caller's does, and with `O_SYNC` the kernel's FSYNC fails the whole call.
 
+A [signal during the copy](signal-splits-copied-append.md) ends it after 1 s.
+
 ## Cost
 
 Seconds for appends and a `close`, in three alternating runs with a directory, on three cores of a busy machine:

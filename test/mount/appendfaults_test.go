@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"os/signal"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -200,4 +202,36 @@ func TestRefusedSynchronousAppendHasNoEffect(t *testing.T) {
 		require.ErrorIs(t, err, unix.EDQUOT)
 		require.Zero(t, getOpenStatus(t, log).Size)
 	}
+}
+
+// The second buffer is a mapping whose page fault waits for the storage.
+func TestInterruptedAppendIsShortInsteadOfSplit(t *testing.T) {
+	const length = 2 << 20
+	f, storage := startFaultyFixture(t)
+	m, other := f.mount(), f.mount()
+	writeFile(t, m.Path("source"), "page")
+	page := mapFile(t, openFile(t, other.Path("source"), os.O_RDWR), 1)
+	record, err := unix.Mmap(-1, 0, length, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	require.NoError(t, err)
+	defer unix.Munmap(record) //nolint:errcheck // It has no effect on the result.
+	log := openFile(t, m.Path("log"), os.O_CREATE|os.O_WRONLY|os.O_APPEND)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, unix.SIGHUP)
+	defer signal.Stop(signals)
+	blocked := addBlockage(t, &storage.blockedReads, getStatus(t, m.Path("source")).Ino)
+	results := make(chan int, 1)
+	go func() {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		results <- unix.Gettid()
+		count, _ := unix.Writev(int(log.Fd()), [][]byte{record, page})
+		results <- count
+	}()
+	blocked.waitForCalls(1)
+	require.NoError(t, unix.Tgkill(os.Getpid(), <-results, unix.SIGHUP))
+	harness.WaitUntil(t, "the copied bytes are committed", func() bool { return getStatus(t, other.Path("log")).Size > 0 })
+	blocked.resume()
+	require.Equal(t, length, <-results)
+	require.NoError(t, getError(log.WriteString("next")))
+	requireBytes(t, append(slices.Clone(record), "next"...), log.Name())
 }

@@ -361,3 +361,43 @@ func TestConcurrentDeferredWritebacksAreMerged(t *testing.T) {
 	}
 	require.NoError(t, compareText(t, strings.Repeat("AB", size/2), paths[0]))
 }
+
+// The test process takes the descriptor of a shell, which then exits, so the mount knows no holder of that handle.
+func TestDescriptorWhoseOpenerHasExitedLosesNoStores(t *testing.T) {
+	f := startSerialFixture(t)
+	m, other := f.mount(), f.mount()
+	for name, test := range map[string]struct {
+		end           string
+		usesOwnHandle bool
+	}{
+		"neighbour": {"exec 3>&-", true},
+		"daemon":    {"exit", false},
+	} {
+		writeFile(t, other.Path(name), "old.")
+		shell := exec.CommandContext(t.Context(), "sh", "-c", `exec 3<>"$0"; echo; read line; `+test.end, m.Path(name))
+		input, inputError := shell.StdinPipe()
+		output, outputError := shell.StdoutPipe()
+		require.NoError(t, errors.Join(inputError, outputError, shell.Start()))
+		require.NoError(t, getError(output.Read(make([]byte, 1))))
+		process, err := unix.PidfdOpen(shell.Process.Pid, 0)
+		require.NoError(t, err)
+		descriptor, err := unix.PidfdGetfd(process, 3, 0)
+		require.NoError(t, errors.Join(err, unix.Close(process)))
+		file := os.NewFile(uintptr(descriptor), name)
+		defer file.Close()
+		if test.usesOwnHandle {
+			file = openFile(t, m.Path(name), os.O_RDWR)
+		}
+		mapping := mapFile(t, file, 3)
+		readerMapping, err := unix.Mmap(int(openFile(t, m.Path(name), os.O_RDONLY).Fd()), 0, 3, unix.PROT_READ, unix.MAP_PRIVATE)
+		require.NoError(t, err)
+		require.Equal(t, "old", readMapping(t, readerMapping)) // The page is not read through the writable handle.
+		require.NoError(t, errors.Join(unix.Munmap(readerMapping), input.Close()))
+		_ = shell.Wait() // The exit code is that of read.
+		copy(mapping, "new")
+		require.NoError(t, os.Truncate(other.Path(name), 3))
+		getStatus(t, m.Path(name))
+		assert.NoError(t, file.Sync(), name)
+		assert.NoError(t, compareText(t, "new", other.Path(name)), name)
+	}
+}
