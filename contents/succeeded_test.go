@@ -26,6 +26,8 @@ type fakeJob struct {
 
 func (j *fakeJob) HasEnded() bool { return j.hasEnded.Load() }
 
+func (j *fakeJob) CountEndedMappers() int { return 0 }
+
 func (j *fakeJob) GetOutcome() contents.JobOutcome { return j.outcome }
 
 func (f *fixture) openForJob(m *machine, number uint64, job contents.Job) *contents.File {

@@ -18,6 +18,8 @@ import (
 type Job interface {
 	// HasEnded reports whether all of them are known to have ended. It must not block.
 	HasEnded() bool
+	// CountEndedMappers returns how many of those that have read a page have ended. It must not block or decrease.
+	CountEndedMappers() int
 	GetOutcome() JobOutcome
 }
 
@@ -37,6 +39,11 @@ const (
 func (s *inodeState) detectEndedJobs(nextVersion uint64) {
 	if s.view == nil || s.view.getVersion() == nextVersion {
 		return
+	}
+	for _, b := range s.queue { // No Release follows the end of a process whose handle another keeps open.
+		if b.isOverdue && b.departures[nil] == nil && countEndedMappers(b.jobs) > b.endedMapperCount {
+			b.addDeparture(nil, s.newDeparture(slices.Collect(maps.Keys(s.handles))...))
+		}
 	}
 	hasRunningJob := false
 	for h := range s.handles {
@@ -58,11 +65,18 @@ func (s *inodeState) detectEndedJobs(nextVersion uint64) {
 	}
 }
 
+func countEndedMappers(jobs []Job) (count int) {
+	for _, job := range jobs {
+		count += job.CountEndedMappers()
+	}
+	return count
+}
+
 // addJobs precedes the addition of a write-back to b, which may have the stores of each job, also of one that has ended. It requires mutex.
 func (s *inodeState) addJobs(b *batch) {
 	for h := range s.handles {
 		if h.job != nil && !slices.Contains(b.jobs, h.job) {
-			b.jobs = append(b.jobs, h.job)
+			b.jobs, b.endedMapperCount = append(b.jobs, h.job), b.endedMapperCount+h.job.CountEndedMappers()
 		}
 		if h.jobEnd != nil && h.job.HasEnded() {
 			b.addDeparture(nil, h.jobEnd)

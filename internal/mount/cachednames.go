@@ -91,6 +91,12 @@ func (t *cachedNameTable) suspendCaching(key nameKey) {
 	t.uncachedUntil[key] = now.Add(maxReplyDelay)
 }
 
+func (t *cachedNameTable) isSuspended(key nameKey) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return time.Now().Before(t.uncachedUntil[key])
+}
+
 // removeNames requires the mutex.
 func (t *cachedNameTable) removeNames(nodeID uint64, matches func(*cachedName) bool) {
 	remaining := slices.DeleteFunc(t.byNodeID[nodeID], func(known *cachedName) bool {

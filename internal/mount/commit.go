@@ -113,7 +113,7 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 		file.endSplitAppend(file.splitAppend.Load())
 		var err error
 		if w, found := f.writers.get(in.Fh); found {
-			w.job.addProcess(c)
+			w.job.addProcess(c, false)
 			err = f.commitWriter(c.ctx, w, w.Sync)
 		} else {
 			err = f.commitFile(c.ctx, file)
@@ -149,7 +149,7 @@ func (f *fileSystem) Flush(interrupt <-chan struct{}, in *fuse.FlushIn) fuse.Sta
 			file.endSplitAppend(split)
 		}
 		if w, found := f.writers.get(in.Fh); found {
-			if w.job.addProcess(c); !w.isFlushed.Swap(true) {
+			if w.job.addProcess(c, false); !w.isFlushed.Swap(true) {
 				file.flushedWriterCount.Add(1)
 			}
 			if err = f.commitWriter(c.ctx, w, w.Flush); err == nil && file.mayHaveDirtyPages() {

@@ -58,6 +58,9 @@ type job struct {
 
 	mutex     sync.Mutex
 	processes []*process
+	// mappers has those of processes that have read a page. endedMapperCount counts those that have ended and were removed.
+	mappers          map[*process]bool
+	endedMapperCount int
 	// hasUnknownProcess is set once a caller had no pidfd, as outside the PID namespace.
 	hasUnknownProcess bool
 	// endedPollCount is the number of consecutive polls at which the job had ended.
@@ -96,14 +99,14 @@ func (j *job) removeExitingProcess(c call) {
 }
 
 // addProcess adds the caller of c, and removes the processes that have ended. It does nothing if j is nil.
-func (j *job) addProcess(c call) {
+func (j *job) addProcess(c call, isMapper bool) {
 	if j == nil || int(c.caller.processID) == os.Getpid() { // copyAppend can fault in a page.
 		return
 	}
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	id := c.caller.processID
-	if len(j.processes) == 1 && j.processes[0].id == id {
+	if len(j.processes) == 1 && j.processes[0].id == id && (!isMapper || len(j.mappers) == 1) {
 		return
 	}
 	var added *process
@@ -122,8 +125,14 @@ func (j *job) addProcess(c call) {
 		j.hasUnknownProcess = true
 		return
 	}
+	isMapper = isMapper || j.mappers[added]
 	j.removeProcesses(func(p *process) bool { return p == added || p.hasEnded() })
-	j.processes = append(j.processes, added)
+	if j.processes = append(j.processes, added); isMapper {
+		if j.mappers == nil {
+			j.mappers = map[*process]bool{}
+		}
+		j.mappers[added] = true
+	}
 }
 
 // removeProcesses requires mutex.
@@ -132,6 +141,10 @@ func (j *job) removeProcesses(isRemoved func(*process) bool) {
 		if !isRemoved(p) {
 			return false
 		}
+		if j.mappers[p] && p.hasEnded() {
+			j.endedMapperCount++
+		}
+		delete(j.mappers, p)
 		j.table.update(uint64(p.id), func(known *process, found bool) (*process, bool) {
 			if p.referenceCount--; p.referenceCount == 0 {
 				_ = unix.Close(p.descriptor)
@@ -156,6 +169,19 @@ func (j *job) HasEnded() bool {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	return !j.hasUnknownProcess && len(j.processes) > 0 && !slices.ContainsFunc(j.processes, func(p *process) bool { return !p.hasEnded() })
+}
+
+// CountEndedMappers implements contents.Job.
+func (j *job) CountEndedMappers() int {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	count := j.endedMapperCount
+	for p := range j.mappers {
+		if p.hasEnded() {
+			count++
+		}
+	}
+	return count
 }
 
 // GetOutcome implements contents.Job.

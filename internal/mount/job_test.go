@@ -11,7 +11,7 @@ func TestEndedJobExpiresWhileItsHandleStaysOpen(t *testing.T) {
 	command := exec.CommandContext(t.Context(), "true")
 	require.NoError(t, command.Start())
 	j, c := &job{table: &nodeMap[*process]{}}, call{caller: &caller{processID: uint32(command.Process.Pid)}}
-	j.addProcess(c)
+	j.addProcess(c, false)
 	require.NoError(t, command.Wait())
 	for range maxEndedPollCount {
 		require.True(t, j.HasEnded())

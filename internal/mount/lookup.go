@@ -60,6 +60,10 @@ func (f *fileSystem) Lookup(interrupt <-chan struct{}, header *fuse.InHeader, na
 			return err
 		}
 		if err = cmp.Or(f.checkRenameTarget(c, &lookup), err); err == nil {
+			if c.threadID == 0 && f.cachedNames.isSuspended(nameKey{c.nodeID, name}) {
+				// This may be a retry, whose OPEN must not be the first to meet another stale name of the inode.
+				_ = f.checkCachedNames(c, lookup.node.id, attributes.ChangeTime)
+			}
 			f.fillEntry(out, lookup.node.id, &attributes)
 			f.setCacheTimeouts(c, name, out, !lookup.isPending && attributes.LinkCount == lookup.attributes.LinkCount, 0, lookup.nameChangeTime)
 			if attributes.IsDirectory() {

@@ -141,7 +141,7 @@ func (f *fileSystem) attachContents(c call, file *openFile, info *client.FileInf
 	w, err := f.openWriter(c.ctx, file, options)
 	if err == nil {
 		w.job = mappers
-		w.job.addProcess(c)
+		w.job.addProcess(c, false)
 		f.writers.put(handle, w)
 	}
 	return err

@@ -73,7 +73,7 @@ func (f *fileSystem) readPages(c call, file *openFile, in *fuse.ReadIn, buffer [
 	defer cancel()
 	writeCount, truncationCount := file.padding.writeCount.Load(), file.truncations.count.Load()
 	if w, found := f.writers.get(in.Fh); found {
-		w.job.addProcess(c)
+		w.job.addProcess(c, true)
 	}
 	f.recordPageRead(file)
 	if err := f.waitForOvertakenChange(file); err != nil {

@@ -19,10 +19,14 @@ The mount [watches the processes of each handle](../late-write-backs.md). A writ
 ## What remains
 
 The mount cannot watch an invisible job. Treating that as ended would lose the `munmap` of each running one instead; the design has that attempt.
-Nor does it notice the end while another process of the same handle continues, such as the parent of a worker. No RELEASE follows then either, so a stall has the same effect.
-Counting any failed process as the end was not built: each child closes the descriptors that it inherits, so a failed helper would cost a running job its stores.
+
+Another process of the same handle may continue, such as the parent of a worker. No RELEASE follows then, so a stall had the same effect. Now a write-back that has waited for 3 s departs once a process ends that has read a page
+through a handle of the file. Other processes do not count: each child closes the descriptors that it inherits, so the end of a helper would cost a running job its stores. A worker that stores only to cached pages is therefore missed.
+
+That rule does not extend to a write-back without a stall. The parent can store through an inherited mapping to a page that its failed worker has read, which sends the same requests as the worker's late write-back.
+Giving up such stores was [the worse bug](ended-job-drops-other-stores.md), so any running process with a writable handle of the file prevents the departure.
 
 ## Test
 
 `TestWriteBackAfterExitDoesNotOverwriteRetry` holds the address space with a blocked read of `/proc/ID/environ`. `TestWriteBackReplacesOnlyChangesThatPrecedeTheEndOfItsJob`,
-`TestEndOfAJobWithoutAStallDoesNotAffectItsNeighbour`, `TestOwnMergeAddsNoConflictToALaterWriteBack`, `TestKnownBugUnnoticedExitOverwritesRetry`.
+`TestEndOfAJobWithoutAStallDoesNotAffectItsNeighbour`, `TestOwnMergeAddsNoConflictToALaterWriteBack`, `TestStalledWorkerDoesNotOverwriteRetryWhileItsParentRuns`, `TestKnownBugUnnoticedExitOverwritesRetry`.

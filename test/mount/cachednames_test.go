@@ -255,6 +255,29 @@ func TestCachedOpensBesideReplacementsReachNoFormerFile(t *testing.T) {
 	})
 }
 
+// openAfterRenameOfCachedName makes the kernel's retry reach an inode whose name "file.new", which cacheName caches, is stale too.
+func openAfterRenameOfCachedName(t *testing.T, cacheName func(cached *harness.Mount)) error {
+	skipUnlessRoot(t)
+	f := startFixture(t)
+	cached, other := f.StartMountInPIDNamespace(fileSystemName, "--data-dir", f.dataDirectory, "-o", "cache-timeout=1h"), f.mount()
+	writeFile(t, other.Path("file"), "old")
+	writeFile(t, other.Path("file.new"), "new")
+	requireText(t, "old", cached.Path("file"))
+	cacheName(cached)
+	require.NoError(t, os.Rename(other.Path("file.new"), other.Path("file")))
+	return tryOpen(cached.Path("file"), os.O_RDONLY)
+}
+
+func TestInvisibleCachedOpenFollowsARenameOfAListedName(t *testing.T) {
+	require.NoError(t, openAfterRenameOfCachedName(t, func(cached *harness.Mount) { listNames(t, cached.Directory) }))
+}
+
+// The lookup of the retry may be the target of a rename, and so gets an alias.
+func TestKnownBugInvisibleCachedOpenAfterRenameIsStale(t *testing.T) {
+	knownbug.ExpectFailure(t, "invisible-retry-meets-second-stale-name",
+		openAfterRenameOfCachedName(t, func(cached *harness.Mount) { getStatus(t, cached.Path("file.new")) }))
+}
+
 func TestKnownBugStalledInvisibleOpenReachesFormerFile(t *testing.T) {
 	skipUnlessRoot(t)
 	f := startFixture(t)

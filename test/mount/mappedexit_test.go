@@ -175,6 +175,11 @@ func TestOnlyFailedJobLosesStoresBesideAMappedByte(t *testing.T) {
 	}...))
 }
 
+// The test process keeps the job's handle open. A second job could not start, since its execve(2) would flush that.
+func TestStalledWorkerDoesNotOverwriteRetryWhileItsParentRuns(t *testing.T) {
+	require.NoError(t, runJobsBesideSharedByte(t, false, sharedByteCase{"inherited, signal", "Rld", true, "Rld"}))
+}
+
 func TestInvisibleJobKeepsStoresBesideAWrittenByte(t *testing.T) {
 	require.NoError(t, runJobsBesideSharedByte(t, true, sharedByteCase{"munmap", "R", false, "Rew"}, sharedByteCase{"signal", "Rld", true, "Rld"}))
 }
