@@ -3,6 +3,7 @@ package mount
 import (
 	"runtime"
 	"slices"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -162,8 +163,12 @@ func (s *systemCall) readRename(threadID uint32) *renameCall {
 		return nil
 	}
 	paths := s.readPaths(threadID)
-	return &renameCall{
-		source: parseWalkPath(threadID, paths[0].descriptor, paths[0].text), target: parseWalkPath(threadID, paths[1].descriptor, paths[1].text),
-		flags: s.getRenameFlags(),
+	parseOperand := func(argument pathArgument) walkPath {
+		parsed := parseWalkPath(threadID, argument.descriptor, argument.text)
+		if strings.HasSuffix(strings.TrimRight(argument.text, "/"), "/.") {
+			parsed.name = "." // The kernel refuses the call without a lookup of either operand.
+		}
+		return parsed
 	}
+	return &renameCall{source: parseOperand(paths[0]), target: parseOperand(paths[1]), flags: s.getRenameFlags()}
 }

@@ -30,6 +30,9 @@ func listRepeatedCalls() (calls []repeatedCall) {
 		}
 		calls = append(calls, repeatedCall{unix.SYS_RENAMEAT2, path, "./a", 0}, repeatedCall{unix.SYS_RENAMEAT2, path, "./b/", 0})
 	}
+	for _, paths := range [][2]string{{"b/.", "./b/"}, {"./b/", "b/."}, {"b/.", "b"}, {"b/..", "./b/"}} {
+		calls = append(calls, repeatedCall{unix.SYS_RENAMEAT2, paths[0], paths[1], 0})
+	}
 	return calls
 }
 
@@ -41,7 +44,7 @@ func setRandomState(directory string, random *rand.Rand) (state string, err erro
 		case "file":
 			err = errors.Join(err, unix.Mknod(path, unix.S_IFREG|0o644, 0), unix.Chown(path, otherID, otherID))
 		case "directory":
-			err = errors.Join(err, unix.Mkdir(path, 0o755))
+			err = errors.Join(err, unix.Mkdir(path, []uint32{0o755, 0o700}[random.IntN(2)]))
 		case "link":
 			err = errors.Join(err, unix.Symlink("d", path), unix.Lchown(path, otherID, otherID))
 		}
