@@ -179,7 +179,7 @@ func checkEveryRequest(t *testing.T, f fixture, failed dependency, createDirecto
 		assert.NoError(t, j.command.Process.Kill(), "%s must still wait", j.name)
 	}
 	for _, j := range blocked {
-		waitForExit(j)
+		_ = waitForExit(j)
 	}
 }
 
