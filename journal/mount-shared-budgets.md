@@ -42,3 +42,10 @@ Each read into the page cache costs one context and one timer more. A backlog in
 
 - [Write-back](bugs/write-back-of-lost-partition-blocks-mappings.md) can still take every background request.
 - A read-ahead of one page is not recognized for a thread outside the PID namespace, or for one that runs on, as after `POSIX_FADV_WILLNEED`.
+
+## Every kind of request
+
+`TestEveryRequestEndsBesideALostPartition` and `TestEveryRequestEndsBesideStalledStorage` make one call for each kind of request, on a mount with `--timeout` and on one whose callers are killed. They found no new wait.
+A job that has begun to exit with a buffered write [ignores SIGKILL](bugs/exiting-job-survives-sigkill.md), which they omit.
+
+A scan's memory levels off once the kernel evicts its inodes. After each of six scans of 19,200 new files and an eviction, the anonymous resident size in MB was 44, 47, 48, 48, 48, 48, and with `cache-timeout` 22, 30, 39, 42, 43, 43.

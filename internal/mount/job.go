@@ -106,7 +106,9 @@ func (j *job) addProcess(c call, isMapper bool) {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
 	id := c.caller.processID
-	if len(j.processes) == 1 && j.processes[0].id == id && (!isMapper || len(j.mappers) == 1) {
+	// A page fault must not poll every process.
+	if index := slices.IndexFunc(j.processes, func(p *process) bool { return p.id == id }); index >= 0 &&
+		(isMapper && j.mappers[j.processes[index]] && !j.processes[index].hasEnded() || !isMapper && len(j.processes) == 1) {
 		return
 	}
 	var added *process
