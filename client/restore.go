@@ -319,13 +319,16 @@ func (r *restorer) selectEntries(listing TrashListing, directory *restoredDirect
 // findUnchangedIndex returns the lowest index from which the directory has only lost names, until the entry at firstIndex.
 func findUnchangedIndex(entries []TrashEntry, firstIndex int) (unchangedIndex int) {
 	var expectedTime int64
+	// Removals that are planned together record an earlier one of these. rsync and tar set another.
+	knownTimes := map[int64]bool{}
 	for index, entry := range entries[:min(firstIndex+1, len(entries))] {
 		if entry.removalID == 0 { // A rename has replaced it, or it was temporary.
 			unchangedIndex = index + 1
-		} else if entry.directoryModifyTime != expectedTime { // rsync and tar set it back.
+		} else if entry.directoryModifyTime > expectedTime || !knownTimes[entry.directoryModifyTime] {
 			unchangedIndex = index
 		}
 		expectedTime = max(entry.RemovalTime.UnixNano(), entry.directoryModifyTime+1) // Each change advances the time.
+		knownTimes[entry.directoryModifyTime], knownTimes[expectedTime] = true, true
 	}
 	return min(unchangedIndex, firstIndex)
 }
