@@ -167,6 +167,24 @@ func TestSuccessfulJobLosesOnlyBytesThatAnotherClientHasChanged(t *testing.T) {
 	}
 }
 
+// The write follows the exit, but looks like a compaction by 65ef5a25.
+func TestKnownBugLateWriteBackOverwritesAWriteOfFormerValues(t *testing.T) {
+	runWithCluster(t, func(t *testing.T, f *fixture) {
+		m, other, job := f.addMachine(contents.Config{}), f.open(f.observer), &fakeJob{}
+		f.commit(other, "....", 0)
+		file := f.openForJob(m, other.Info().Inode, job)
+		job.hasEnded.Store(true)
+		f.commit(other, "....", 0)
+		require.NoError(t, errors.Join(file.WriteChanges(f.ctx, []byte("aaaa"), []byte("...."), 0), m.CommitAll(f.ctx)))
+		var violation error
+		if text := f.readCommitted(); text != "...." {
+			require.Equal(t, "aaaa", text)
+			violation = errors.New("the stores of a job have replaced a write that followed its exit")
+		}
+		knownbug.RequireFailure(t, "ended-job-drops-other-stores", violation)
+	})
+}
+
 // The write-back may have the stores of both jobs.
 func TestEndOfAJobWithoutAStallDoesNotAffectItsNeighbour(t *testing.T) {
 	runWithCluster(t, func(t *testing.T, f *fixture) {

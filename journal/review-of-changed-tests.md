@@ -289,6 +289,8 @@ An independent reviewer, a model, which had written none of these tests. It read
 | `TestLeaderRefusesWhileARebootedFollowerAwaitsTheOther`, `TestStatusSuggestsNoRecoveryForServersThatAreCutOffFromTheManagers` | One more link is cut. | As strict. Their preconditions were bugs that are fixed. |
 | `runCallers` in `client` | A timeout of 24 h instead of 1 h. | As strict: the bounds on the rate and the longest call are unchanged. |
 | The other expected failures that became strict; `TestRevocationCancelsAPendingCopy`, `TestJobEndsOnlyWithoutRequests`, `TestLargeAppendsCompleteBesideALostPartition` | The same or larger scenarios. | Stricter. |
+| `TestOwnMergeAddsNoConflictToALaterWriteBack`, and the truncation in `TestWriteBackReplacesOnlyChangesThatPrecedeTheEndOfItsJob` | Their job now fails. | **Narrower, restored** as `TestKnownBugLateWriteBackOverwritesAWriteOfFormerValues`: a successful job no longer yields to such a write, which no known issue said. It is a [cost of a fix](bugs/ended-job-drops-other-stores.md#cost). |
+| `TestEndOfAJobWithoutAStallDoesNotAffectItsNeighbour` | A write-back beside a running job commits in full. | The other cost of that fix, which the README lists. The former result lost a running job's store. |
 | The simulation, and `drawGroupACL` | New kinds of fault and of ACL, so each seed draws other cases. | Broader. No seed was removed. |
 | The fixtures with the default trash; the expected failures with `RequireFailure` | See the previous section. | Stricter. Those of the mount that make a single attempt also passed with a delay of 1.2 s before each step, so load should not hide their bugs. |
 

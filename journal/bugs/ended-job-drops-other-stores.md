@@ -26,6 +26,7 @@ Not built: asking `/proc/ID/maps` at each `close` whether a mapping remains. It 
 ## Cost
 
 The late write-back of a killed job overwrites its retry again if another process of its mount has the file open for reading and writing, as in 65ef5a25. Nothing shows whose stores a page has, and a running process can confirm its own.
+Without a stall, the late write-back of a job that has not failed also overwrites a later `write` of only the former values (`TestKnownBugLateWriteBackOverwritesAWriteOfFormerValues`).
 A daemon whose parent closed the descriptor before its exit still counts as ended for 10 s, unless it reads a page, syncs or closes. A `close` of a file with cached pages reads `/proc/ID/status`.
 
 ## Test
