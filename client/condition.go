@@ -90,7 +90,7 @@ type nameClaim struct {
 
 // claimName returns once name is claimed for twice the duration of the last repetition, or that has failed.
 func (o *operation) claimName(claim *nameClaim, parent uint64, name string) {
-	if parent == 0 || o.skipsNameClaim || o.snapshot.id != 0 || o.client.getClusterVersion() < schema.Version4 {
+	if parent == 0 || o.snapshot.id != 0 || o.client.getClusterVersion() < schema.Version4 {
 		return
 	}
 	claim.callID, claim.parent, claim.name = cmp.Or(claim.callID, rand.Uint64()|1), parent, name

@@ -304,6 +304,14 @@ func TestReadlinkSucceedsBesideReplacements(t *testing.T) {
 	})
 }
 
+func TestReplacementsDoNotStarveADistantLink(t *testing.T) {
+	runBesideLinkReplacements(t, true, func(t *testing.T, distant user) {
+		for index := range 3 {
+			require.NoError(t, getError(distant.Link(t.Context(), "latest", fmt.Sprint("link-", index))))
+		}
+	})
+}
+
 func TestReplacementsDoNotStarveADistantMutation(t *testing.T) {
 	runBesideLinkReplacements(t, true, func(t *testing.T, distant user) {
 		for range 3 {

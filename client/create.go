@@ -203,7 +203,7 @@ func (o *operation) createLink(oldDirectory uint64, oldPath string, newDirectory
 		if source, err = o.resolveParent(oldDirectory, oldPath); err != nil {
 			return DirEntry{}, err
 		} else if source.isOrdinary() {
-			oldDirectory, oldPath, o.skipsNameClaim = source.directory, source.name, true
+			oldDirectory, oldPath, o.defersNameClaim = source.directory, source.name, true
 		}
 	}
 	err = o.applyToInode(oldDirectory, oldPath, keepSymlink, func(target resolvedInode) error {

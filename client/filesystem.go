@@ -132,8 +132,8 @@ type operation struct {
 	// entryParent is zero otherwise, and for a cached entry.
 	needsEntryParent bool
 	entryParent      uint64
-	// skipsNameClaim is set for a link. It keeps its age at its coordinator, and would lose that while it waited for a claim.
-	skipsNameClaim bool
+	// defersNameClaim is set for a link. It keeps its age at its coordinator, and would lose that while it waited for a claim.
+	defersNameClaim bool
 	// entryTarget is the target of the symbolic link that walk has returned, if its lookup had it.
 	entryTarget []byte
 	// hasMetSilentServer shortens the wait for each further one.

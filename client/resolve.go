@@ -75,7 +75,7 @@ func (o *operation) resolveAndApply(directory uint64, path string, policy symlin
 			o.releaseName(&claim)
 			return err
 		}
-		if staleCount+refusalCount >= maxWatchRefusalCount {
+		if count := staleCount + refusalCount; count >= maxWatchRefusalCount && (!o.defersNameClaim || count >= 3*maxWatchRefusalCount) {
 			o.claimName(&claim, o.entryParent, entry.name)
 		}
 		claim.repetitionTime = o.client.clock.Now()

@@ -36,9 +36,9 @@ Younger replacements wait until the call releases the claim. The condition still
 | A transaction that checks the dentry and changes the inode | A new step in the log for each kind of mutation, and no help for reads. Not built. |
 | Claim the name | Chosen. One new kind of read, and no entry. Replacements pause for about three of the distant client's round trips. |
 
-A link claims nothing. At first it did, and waited for the claim as the youngest in the queue, while its ticket at the coordinator expired. Among 300 callers of every kind, with round trips
-of 50 ms, the longest link then took 343 s, and now 126 to 138 s. The longest rename takes about 85 s. That is `TestContendingMutationsOfEveryKindCompleteWithHighLatencies` with
-`-contending-callers 300`, whose bound is too wide to fail for it.
+A link claims its source only after three times as many refusals. At first it claimed as early, and waited for the claim as the youngest in the queue, while its ticket at the coordinator expired. Among 300 callers of every kind, with round trips
+of 50 ms, the longest link then took 343 s, and 126 to 138 s without any claim. The longest rename takes about 85 s. That is `TestContendingMutationsOfEveryKindCompleteWithHighLatencies` with
+`-contending-callers 300`, whose bound is too wide to fail for it. But an independent tester, a model, showed that a distant link then starved: its ticket holds no key (`TestReplacementsDoNotStarveADistantLink`).
 
 ## Test
 
