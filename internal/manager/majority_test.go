@@ -231,6 +231,24 @@ func TestKnownBugRebootAfterAFailedStartStopsAPartition(t *testing.T) {
 	})
 }
 
+// The run between the stops reaches the managers, but ends before its first tick, at 100 ms, marks the store as caught up.
+func TestKnownBugStopAfterAStartAwaitsALostPeer(t *testing.T) {
+	runRootGroup(t, testcluster.Config{}, func(t *testing.T, c cluster, root rootGroup) {
+		lost, restarted := root.followers[0], root.leader
+		lost.Kill()
+		time.Sleep(2 * fencingTime)
+		require.NoError(t, restarted.Stop())
+		restarted.Start()
+		time.Sleep(50 * time.Millisecond)
+		require.NoError(t, restarted.Stop())
+		restarted.Start()
+		time.Sleep(rejoinTime)
+		knownbug.RequireFailure(t, "stop-after-start-awaits-lost-peer", root.createFile(t, "/file"))
+		require.NoError(t, c.ConfirmDisks(lost))
+		require.NoError(t, root.createFile(t, "/confirmed"))
+	})
+}
+
 func TestKnownBugFullDiskIsNotFenced(t *testing.T) {
 	runRootGroup(t, testcluster.Config{}, func(t *testing.T, _ cluster, root rootGroup) {
 		fillDisk(root.followers[0].Disk)

@@ -2,6 +2,7 @@ package manager_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -9,7 +10,9 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/internal/access/admin"
+	"github.com/mulberry-render-works/rangefs/internal/manager"
 	"github.com/mulberry-render-works/rangefs/internal/protocol/pb"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
@@ -163,5 +166,37 @@ func TestRequestWaitsForTheRebuild(t *testing.T) {
 		}()
 		require.NoError(t, c.rebuildManager(c.Servers()[0]))
 		require.NoError(t, <-result)
+	})
+}
+
+// The target of a cancelled move misses the deletion of its replica, which has the highest id of the partition.
+func TestKnownBugRebuildLeavesAStrayLearner(t *testing.T) {
+	runCluster(t, testcluster.Config{Manager: manager.Config{DisableBalancing: true}}, func(t *testing.T, c cluster) {
+		c.createFileSystem("show", client.FileSystemOptions{OpenPartitions: 1})
+		c.waitUntilSettled(time.Minute)
+		members, target := c.listHolders("show"), c.AddServer()
+		for _, member := range members {
+			c.Network.Cut(member.Name, target.Name) // The move cannot finish.
+		}
+		time.Sleep(5 * time.Second) // The target registers.
+		require.NoError(t, c.Admin.DrainServer(t.Context(), members[0].Name))
+		time.Sleep(2 * time.Second)
+		require.NotZero(t, c.getStatus().MovingPartitionCount)
+		target.Kill()
+		require.NoError(t, c.Admin.ResumeServer(t.Context(), members[0].Name))
+		c.waitUntil(5*time.Minute, "the cancellation of the move", func() bool { return c.getStatus().MovingPartitionCount == 0 })
+		c.loseManagers()
+		c.Network.HealAll()
+		target.Start()
+		require.NoError(t, c.rebuildManager(members[0]))
+		time.Sleep(time.Minute)
+
+		strays, err := c.Admin.ListStrayReplicas(t.Context())
+		require.NoError(t, err)
+		var violation error
+		if len(strays) > 0 {
+			violation = fmt.Errorf("stray replicas remain a minute after the rebuild: %v", strays)
+		}
+		knownbug.RequireFailure(t, "rebuild-leaves-stray-learner", violation)
 	})
 }
