@@ -26,3 +26,4 @@ A thread whose system call the mount cannot read, as in another PID namespace, c
 ## Test
 
 `TestRenameDoesNotWaitForItsOwnPermissionRefresh` fails without either part.
+`TestKnownBugInvisibleRenameWaitsForItsOwnHelper` shows the open case, usually within a few renames. One of them waited twice, for 10 s.

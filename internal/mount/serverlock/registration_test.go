@@ -11,14 +11,20 @@ import (
 
 	"github.com/mulberry-render-works/rangefs/client"
 	"github.com/mulberry-render-works/rangefs/contents/object"
+	"github.com/mulberry-render-works/rangefs/internal/mount/lockfile"
+	"github.com/mulberry-render-works/rangefs/internal/testing/knownbug"
 	"github.com/mulberry-render-works/rangefs/internal/testing/testcluster"
 )
 
 // runWithoutRootPartition passes two tables, of which the first has locked the file during the outage that endOutage ends.
 func runWithoutRootPartition(t *testing.T, run func(f *fixture, holder, contender *owner, endOutage func())) {
+	runWithLockDuringOutage(t, object.NewMemory(), exclusive, run)
+}
+
+func runWithLockDuringOutage(t *testing.T, store *object.Memory, lock lockfile.Range, run func(f *fixture, holder, contender *owner, endOutage func())) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{Cluster: testcluster.Start(t, testcluster.Config{ManagerCount: 1, ServerCount: 8}), t: t, store: object.NewMemory()}
+		f := &fixture{Cluster: testcluster.Start(t, testcluster.Config{ManagerCount: 1, ServerCount: 8}), t: t, store: store}
 		connection, _ := f.Dial(client.Config{Credentials: &client.Credentials{}})
 		var err error
 		f.root, err = connection.CreateFileSystem(t.Context(), "show", client.FileSystemOptions{OpenPartitions: 8})
@@ -36,7 +42,7 @@ func runWithoutRootPartition(t *testing.T, run func(f *fixture, holder, contende
 		ctx, cancel := context.WithTimeout(t.Context(), 2*registrationTimeout)
 		defer cancel()
 		holder := first.addOwner(f.number, 0)
-		require.NoError(t, holder.SetRange(ctx, exclusive))
+		require.NoError(t, holder.SetRange(ctx, lock))
 		run(f, holder, second.addOwner(f.number, 0), func() {
 			for _, server := range rootServers {
 				server.Start()
@@ -87,5 +93,25 @@ func TestLateRegistrationOfAnIdleMountEnds(t *testing.T) {
 		time.Sleep(idleTimeout)
 		require.Empty(f.t, f.listSets())
 		f.requireNoSubstitute()
+	})
+}
+
+func TestKnownBugReadOnlyMountLeavesItsLocksAfterAnOutage(t *testing.T) {
+	readOnlyStore := object.NewMemory()
+	readOnlyStore.SetFault(func(step object.Step, _ string) error {
+		if step == object.StepCreate {
+			return syscall.EROFS
+		}
+		return nil
+	})
+	runWithLockDuringOutage(t, readOnlyStore, shared, func(f *fixture, holder, contender *owner, endOutage func()) {
+		require.NoError(f.t, holder.table.Close(f.t.Context(), false))
+		endOutage()
+		f.startTable(describeBoot("10.0.0.1", 2)).ReleaseEndedMounts(f.t.Context())
+		violation := f.setRange(contender, exclusive)
+		if violation != nil {
+			require.ErrorIs(f.t, violation, syscall.EAGAIN)
+		}
+		knownbug.RequireFailure(f.t, "read-only-mount-leaves-its-locks", violation)
 	})
 }
