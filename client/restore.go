@@ -319,16 +319,17 @@ func (r *restorer) selectEntries(listing TrashListing, directory *restoredDirect
 // findUnchangedIndex returns the lowest index from which the directory has only lost names, until the entry at firstIndex.
 func findUnchangedIndex(entries []TrashEntry, firstIndex int) (unchangedIndex int) {
 	var expectedTime int64
-	// Removals that are planned together record an earlier one of these. rsync and tar set another.
-	knownTimes := map[int64]bool{}
+	// Removals that are planned together record an earlier time, which a removal has set. rsync and tar set any other.
+	removalTimes := map[int64]bool{}
 	for index, entry := range entries[:min(firstIndex+1, len(entries))] {
 		if entry.removalID == 0 { // A rename has replaced it, or it was temporary.
 			unchangedIndex = index + 1
-		} else if entry.directoryModifyTime > expectedTime || !knownTimes[entry.directoryModifyTime] {
+		} else if entry.directoryModifyTime > expectedTime ||
+			index > 0 && entry.removalID != entries[index-1].removalID && !removalTimes[entry.directoryModifyTime] {
 			unchangedIndex = index
 		}
 		expectedTime = max(entry.RemovalTime.UnixNano(), entry.directoryModifyTime+1) // Each change advances the time.
-		knownTimes[entry.directoryModifyTime], knownTimes[expectedTime] = true, true
+		removalTimes[entry.RemovalTime.UnixNano()], removalTimes[expectedTime] = true, true
 	}
 	return min(unchangedIndex, firstIndex)
 }
@@ -346,10 +347,10 @@ func findInterruptedRemovals(entries []TrashEntry, firstIndex int, depth uint32)
 	var leastName string
 	var leastInode uint64
 	for _, entry := range slices.Backward(entries[unchangedIndex:]) {
-		if leastName != "" && leastName < entry.Name {
+		if entry.removalDepth == depth && leastName != "" && leastName < entry.Name {
 			skipsByName[entry.removalID] = true
 		}
-		if !mayUseInodeOrder || leastInode != 0 && leastInode < entry.Inode {
+		if !mayUseInodeOrder || entry.removalDepth == depth && leastInode != 0 && leastInode < entry.Inode {
 			skipsByInode[entry.removalID] = true
 		}
 		if !entry.isHidden && !entry.Type.IsDir() {

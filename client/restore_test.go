@@ -222,6 +222,12 @@ func TestSelectiveRemovalIsNoInterruptedOne(t *testing.T) {
 			f.createAll(fileSystem, "shot/f")
 			require.NoError(f.t, fileSystem.Chtimes(f.ctx, "shot", time.Unix(1, 0), time.Unix(1, 0)))
 		},
+		"the time is set before and after it, as by rsync": func(f *fixture, fileSystem *client.FileSystem) {
+			require.NoError(f.t, fileSystem.Chtimes(f.ctx, "shot", time.Unix(1, 0), time.Unix(1, 0)))
+			f.removeNames(fileSystem.WithProcessID(1), "shot", "", func(path string) bool { return path == "shot/b" || path == "shot/d" })
+			f.createAll(fileSystem, "shot/f")
+			require.NoError(f.t, fileSystem.Chtimes(f.ctx, "shot", time.Unix(1, 0), time.Unix(1, 0)))
+		},
 		"its process is unknown": func(f *fixture, fileSystem *client.FileSystem) {
 			f.removeNames(fileSystem, "shot", "", func(path string) bool { return path == "shot/b" || path == "shot/d" })
 		},
@@ -239,6 +245,20 @@ func TestSelectiveRemovalIsNoInterruptedOne(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRunsOfARemovalAreJoinedAcrossAnUnlinkAndAFutureTime(t *testing.T) {
+	runWithCluster(t, testcluster.Config{}, spreadOptions, func(t *testing.T, f *fixture) {
+		u, future := f.open(client.Config{}), time.Now().Add(time.Hour)
+		f.createAll(u.FileSystem, "shot/", "shot/a", "shot/b", "shot/c", "shot/d")
+		require.NoError(t, u.Chtimes(f.ctx, "shot", future, future))
+		f.removeNames(u.WithProcessID(1), "shot", "shot/c", selectAll)
+		require.NoError(t, u.WithProcessID(2).Unlink(f.ctx, "shot/d"))
+		time.Sleep(time.Second)
+		f.removeNames(u.WithProcessID(3), "shot", "", selectAll)
+		require.Equal(t, 1, f.restoreAndCount(u.FileSystem, "shot", client.RestoreOptions{}))
+		require.Equal(t, []string{"d"}, f.listTrashNames(u.FileSystem, "shot"))
+	})
 }
 
 func TestRemovalThatSkippedAFileOfAnInterruptedRunIsSelective(t *testing.T) {

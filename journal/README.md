@@ -129,6 +129,7 @@ of its time; the [manual](../README.md#documentation) describes the present. [`b
 - [The mount: no kernel cache, and who checks permissions](mount-kernel-caching.md)
 - [The mount: results that the kernel decides](mount-kernel-races.md)
 - [The mount's request loop](mount-request-loop.md)
+- [No partition takes all of a mount's shared resources](mount-shared-budgets.md)
 - [Where a mount differs from a local disk](mount-differences.md)
 - [Grants: a coherent kernel cache for directories](mount-grants.md)
 

@@ -23,4 +23,4 @@ A run counts only if the directory has got no name since. Below 10,000 names, an
 ## Two gaps of that fix
 
 Another tester, a model, revived a journal again. A skipped file was sought only in the last run, so an interrupted one that had removed the database hid it. And only a later modification time counted as a change,
-although `rsync -a` sets it back. Every later entry now counts, and so does any time that no earlier removal has set. Requiring exactly the last such time failed: removals that are planned together record an earlier one. Tests: `TestRemovalThatSkippedAFileOfAnInterruptedRunIsSelective`, and a case of `TestSelectiveRemovalIsNoInterruptedOne`.
+although `rsync -a` sets it back. Every later entry now counts, and so does a run that starts with a time that no earlier removal has set. Accepting the times that earlier entries had *found* let `rsync` pass again, since it sets one before and after it deletes. Requiring exactly the last such time failed: removals that are planned together record an earlier one. Tests: `TestRemovalThatSkippedAFileOfAnInterruptedRunIsSelective`, and a case of `TestSelectiveRemovalIsNoInterruptedOne`.
