@@ -99,8 +99,8 @@ type batch struct {
 	requiresHole bool
 	// departures has the writers that no longer wait for the commit. The key of a kindMerge is nil.
 	departures map[*handle]*departure
-	// endedMapperCount is the sum of Job.CountEndedMappers, as of the addition of each of jobs.
-	endedMapperCount int
+	// failedMapperCount is the sum of Job.CountFailedMappers, as of the addition of each of jobs.
+	failedMapperCount int
 	// jobs has those whose stores a kindMerge may contain. hasFailedWriter is set once a Flush or a File without a Job has abandoned it.
 	jobs            []Job
 	hasFailedWriter bool

@@ -26,7 +26,7 @@ type fakeJob struct {
 
 func (j *fakeJob) HasEnded() bool { return j.hasEnded.Load() }
 
-func (j *fakeJob) CountEndedMappers() int { return 0 }
+func (j *fakeJob) CountFailedMappers() int { return 0 }
 
 func (j *fakeJob) GetOutcome() contents.JobOutcome { return j.outcome }
 

@@ -18,8 +18,8 @@ import (
 type Job interface {
 	// HasEnded reports whether all of them are known to have ended. It must not block.
 	HasEnded() bool
-	// CountEndedMappers returns how many of those that have read a page have ended. It must not block or decrease.
-	CountEndedMappers() int
+	// CountFailedMappers returns how many of those that have read a page have failed, or zero while a process waits for a sync. It must not block.
+	CountFailedMappers() int
 	GetOutcome() JobOutcome
 }
 
@@ -41,7 +41,7 @@ func (s *inodeState) detectEndedJobs(nextVersion uint64) {
 		return
 	}
 	for _, b := range s.queue { // No Release follows the end of a process whose handle another keeps open.
-		if b.isOverdue && b.departures[nil] == nil && countEndedMappers(b.jobs) > b.endedMapperCount {
+		if b.isOverdue && b.departures[nil] == nil && countFailedMappers(b.jobs) > b.failedMapperCount {
 			b.addDeparture(nil, s.newDeparture(slices.Collect(maps.Keys(s.handles))...))
 		}
 	}
@@ -65,9 +65,9 @@ func (s *inodeState) detectEndedJobs(nextVersion uint64) {
 	}
 }
 
-func countEndedMappers(jobs []Job) (count int) {
+func countFailedMappers(jobs []Job) (count int) {
 	for _, job := range jobs {
-		count += job.CountEndedMappers()
+		count += job.CountFailedMappers()
 	}
 	return count
 }
@@ -76,7 +76,7 @@ func countEndedMappers(jobs []Job) (count int) {
 func (s *inodeState) addJobs(b *batch) {
 	for h := range s.handles {
 		if h.job != nil && !slices.Contains(b.jobs, h.job) {
-			b.jobs, b.endedMapperCount = append(b.jobs, h.job), b.endedMapperCount+h.job.CountEndedMappers()
+			b.jobs, b.failedMapperCount = append(b.jobs, h.job), b.failedMapperCount+h.job.CountFailedMappers()
 		}
 		if h.jobEnd != nil && h.job.HasEnded() {
 			b.addDeparture(nil, h.jobEnd)

@@ -113,7 +113,10 @@ func (f *fileSystem) Fsync(interrupt <-chan struct{}, in *fuse.FsyncIn) fuse.Sta
 		file.endSplitAppend(file.splitAppend.Load())
 		var err error
 		if w, found := f.writers.get(in.Fh); found {
-			w.job.addProcess(c, false)
+			if w.job.addProcess(c, false); w.job != nil {
+				w.job.syncCount.Add(1)
+				defer w.job.syncCount.Add(-1)
+			}
 			err = f.commitWriter(c.ctx, w, w.Sync)
 		} else {
 			err = f.commitFile(c.ctx, file)

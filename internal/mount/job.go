@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sys/unix"
 
@@ -58,11 +59,15 @@ type job struct {
 
 	mutex     sync.Mutex
 	processes []*process
-	// mappers has those of processes that have read a page. endedMapperCount counts those that have ended and were removed.
-	mappers          map[*process]bool
-	endedMapperCount int
+	// mappers has those of processes that have read a page. failedMapperCount counts those that have failed and were removed.
+	mappers           map[*process]bool
+	failedMapperCount int
 	// hasUnknownProcess is set once a caller had no pidfd, as outside the PID namespace.
 	hasUnknownProcess bool
+	// hasUnknownHolder is set once the handle has outlasted its known users. Another process, such as a daemon's command, does not end the job.
+	hasUnknownHolder bool
+	// syncCount is the number of FSYNC requests in progress.
+	syncCount atomic.Int64
 	// endedPollCount is the number of consecutive polls at which the job had ended.
 	endedPollCount int
 }
@@ -71,7 +76,7 @@ type job struct {
 // such as a daemon.
 const maxEndedPollCount = 10
 
-// expireProcesses is called once per pollInterval. It does nothing if j is nil.
+// expireProcesses is called at each poll of the file that meets no stall. It does nothing if j is nil.
 func (j *job) expireProcesses() {
 	if j == nil {
 		return
@@ -83,6 +88,7 @@ func (j *job) expireProcesses() {
 		j.endedPollCount = 0
 	} else if j.endedPollCount >= maxEndedPollCount {
 		j.removeProcesses((*process).hasEnded)
+		j.hasUnknownHolder = true
 	}
 }
 
@@ -95,6 +101,7 @@ func (j *job) removeExitingProcess(c call) {
 		j.mutex.Lock()
 		defer j.mutex.Unlock()
 		j.removeProcesses(func(p *process) bool { return p.id == c.caller.processID })
+		j.hasUnknownHolder = j.hasUnknownHolder || len(j.mappers) == 0
 	}
 }
 
@@ -143,8 +150,8 @@ func (j *job) removeProcesses(isRemoved func(*process) bool) {
 		if !isRemoved(p) {
 			return false
 		}
-		if j.mappers[p] && p.hasEnded() {
-			j.endedMapperCount++
+		if j.mappers[p] && p.getOutcome() == contents.JobFailed {
+			j.failedMapperCount++
 		}
 		delete(j.mappers, p)
 		j.table.update(uint64(p.id), func(known *process, found bool) (*process, bool) {
@@ -170,16 +177,19 @@ func (j *job) close() {
 func (j *job) HasEnded() bool {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	return !j.hasUnknownProcess && len(j.processes) > 0 && !slices.ContainsFunc(j.processes, func(p *process) bool { return !p.hasEnded() })
+	return !j.hasUnknownProcess && !j.hasUnknownHolder && len(j.processes) > 0 && !slices.ContainsFunc(j.processes, func(p *process) bool { return !p.hasEnded() })
 }
 
-// CountEndedMappers implements contents.Job.
-func (j *job) CountEndedMappers() int {
+// CountFailedMappers implements contents.Job.
+func (j *job) CountFailedMappers() int {
 	j.mutex.Lock()
 	defer j.mutex.Unlock()
-	count := j.endedMapperCount
+	if j.syncCount.Load() > 0 {
+		return 0
+	}
+	count := j.failedMapperCount
 	for p := range j.mappers {
-		if p.hasEnded() {
+		if p.getOutcome() == contents.JobFailed {
 			count++
 		}
 	}

@@ -44,9 +44,6 @@ func (f *fileSystem) startPolling() {
 
 // pollFiles starts the refresh of each file that has changed. With cacheTimeout, it polls a read-only file at that interval.
 func (f *fileSystem) pollFiles() {
-	for _, w := range f.writers.listValues() {
-		w.job.expireProcesses()
-	}
 	files := slices.DeleteFunc(f.files.listValues(), func(file *openFile) bool {
 		return !file.pageVersion.mayHavePages.Load() || file.poll.isRefreshing.Load() ||
 			!file.wasWritable.Load() && time.Since(file.poll.polledAt) < f.cacheTimeout-pollInterval
@@ -57,6 +54,7 @@ func (f *fileSystem) pollFiles() {
 	}
 	ctx, cancel := context.WithTimeout(f.shutdown.aborted, pollTimeout)
 	defer cancel()
+	isIdle := map[*openFile]bool{}
 	for index, result := range f.root.StatInodes(ctx, numbers) {
 		file := files[index]
 		shared := file.contents.Load()
@@ -65,11 +63,17 @@ func (f *fileSystem) pollFiles() {
 		}
 		mayHaveChanged := ctx.Err() != nil
 		if file.poll.polledAt = time.Now(); result.Err == nil {
+			isIdle[file] = !file.isDirty()
 			mayHaveChanged = result.Info.Attributes.ChangeTime != shared.Info().Attributes.ChangeTime
 		}
 		if mayHaveChanged || shared.GetExternalChangeCount() != file.refresh.externalChangeCount.Load() {
 			file.poll.isRefreshing.Store(true)
 			go f.refreshPolledFile(file)
+		}
+	}
+	for _, w := range f.writers.listValues() {
+		if isIdle[w.file] {
+			w.job.expireProcesses()
 		}
 	}
 }

@@ -23,6 +23,14 @@ One handle with an ended job gave a departure to each write-back of the inode, f
 
 Not built: asking `/proc/ID/maps` at each `close` whether a mapping remains. It is slow for a large process, and misses a child that has inherited one.
 
+A second tester broke the first form of this fix three times.
+
+| Find | Fix |
+|---|---|
+| A daemon's `system(3)` closed the inherited descriptor, became the job's only process, and ended it | A job stays running after its expiry, or after an exit that leaves no process which has read a page |
+| A reading worker's exit with 0 in a stall dropped the stores of its parent's `msync` | Only a failed worker counts, and none while an FSYNC waits (`TestOnlyFailedMappersCount`) |
+| A killed job expired during a cut of 20 s, and overwrote its retry | Only a poll that succeeds, of a file without buffered writes, counts toward the 10 s. This has no test, since one would take over 10 s. |
+
 ## Cost
 
 The late write-back of a killed job overwrites its retry again if another process of its mount has the file open for reading and writing, as in 65ef5a25. Nothing shows whose stores a page has, and a running process can confirm its own.

@@ -20,7 +20,7 @@ The mount [watches the processes of each handle](../late-write-backs.md). A writ
 
 The mount cannot watch an invisible job. Treating that as ended would lose the `munmap` of each running one instead; the design has that attempt.
 
-Another process of the same handle may continue, such as the parent of a worker. No RELEASE follows then, so a stall had the same effect. Now a write-back that has waited for 3 s departs once a process ends that has read a page
+Another process of the same handle may continue, such as the parent of a worker. No RELEASE follows then, so a stall had the same effect. Now a write-back that has waited for 3 s departs once a process fails that has read a page
 through a handle of the file. Other processes do not count: each child closes the descriptors that it inherits, so the end of a helper would cost a running job its stores. A worker that stores only to cached pages is therefore missed.
 
 That rule does not extend to a write-back without a stall. The parent can store through an inherited mapping to a page that its failed worker has read, which sends the same requests as the worker's late write-back.
