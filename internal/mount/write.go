@@ -116,6 +116,7 @@ func (f *fileSystem) applyWrite(c call, w *writer, in *fuse.WriteIn, data []byte
 			file.endSplitAppend(previous)
 		}
 		if err == nil {
+			file.changeCount.Add(1) // After a commit during the change, the reply of an earlier read would lower that size again.
 			file.kernelSizes.recordWrite(in.Offset + uint64(len(data)))
 		}
 		if err == nil && !isDirectWrite(in) && file.wasWritable.Load() {
