@@ -1,6 +1,6 @@
 # Figures of former builds
 
-This is docs/performance.md as it stood at commit b6d5a7d. "This release" in its first table is that commit; the other sections
+Apart from the two sections that name a71786e and 1bb32ed in their headings, this is docs/performance.md as it stood at commit b6d5a7d. "This release" in its first table is that commit; the other sections
 describe d5f92b9 or earlier builds. No figure describes the current code. The reports of the runs on separate machines are in `test/scale/reports/first-release`.
 
 All figures are with three replicas, fsync and linearizable reads. [benchmark.md](../docs/benchmark.md) defines the workloads.
@@ -26,7 +26,7 @@ rangefs bench --local --server-count 3 --server-cpus 0-7 --client-cpus 8-31 --cl
 rangefs bench --local --server-count 12 --server-cpus 0-15 --client-cpus 16-31 --clients 1000 --rate 4500 --duration 12s
 ```
 
-**The sections below have not been measured again.** Unless a figure says otherwise, it describes commit d5f92b9, whose leader leases, path leases,
+**The other sections below have not been measured again.** Unless a figure says otherwise, it describes commit d5f92b9, whose leader leases, path leases,
 name filters and shared polling no longer exist. Calls through a [mount](../docs/mount.md) are several times slower than they were then.
 
 ## Frame output of a71786e
@@ -60,6 +60,49 @@ The one run of ten minutes, at 875, met them until the churn began and missed th
 | 14,000 | 16 | 875 | 15 s | 4.6; 10.2, **missed** |
 
 The ten minutes had no error or wrong answer, a longest call of 54 ms, and a mkdir p99 of 22 ms, which misses its limit of 20.
+
+## Comparisons with 1bb32ed
+
+[docs/performance.md](../docs/performance.md#creates) has the commands and the workloads. Creates: three runs of a71786e on three servers, and one of 1bb32ed.
+
+| | a71786e | 1bb32ed | Goal |
+|---|---|---|---|
+| One create on an idle cluster, median | 0.61 to 0.70 ms | | 0.9 ms |
+| Creates/s in one directory, while it is listed | 146,000 to 161,000 | 39,000 | 170,000, **missed** |
+
+Saturated, in one run of 3 s each:
+
+| Workload | Per second | Server µs each | 1bb32ed: µs each | Ratio |
+|---|---|---|---|---|
+| `create` | 139,000 | 52 | 140 | 0.37 |
+| `rename`, within a directory | 125,000 | 58 | 154 | 0.38 |
+| `mkdir` | 68,000 | 106 | 203 | 0.52 |
+
+The mount: three alternating runs each of d5f27755 and 1bb32ed, on one otherwise idle machine. The frames of 1bb32ed are from an earlier series, and its `ls -l` read no ACLs.
+
+| | 1bb32ed | Default | `cache-timeout=1s` | Goal |
+|---|---|---|---|---|
+| Frames/s | 12.9 to 14.2 | 112 to 123 | 473 to 550 | 352, **missed**; 704 with the option, **missed** |
+| Server requests; FUSE requests per frame | 1,160; about 1,090 | 77; 378 | 13; 15 | 80 server requests, met |
+| `stat` at depth 8, 150 times, ms each | 6.2 to 6.7 | 0.86 to 1.03 | 0.01 | |
+| Python start with 178 modules, s | 3.8 to 4.0 | 1.07 to 3.20 | 0.33 to 0.47 | |
+| `ls -l` of 1,000 files, s | 0.94 to 1.00 | 0.88 to 1.21 | 0.03 to 0.04 | |
+| `tar x` of 250 files, s | 2.9 to 3.3 | 1.3 to 1.7 | 0.84 to 0.98 | |
+| `git status` there, s | 1.14 to 1.35 | 0.37 to 0.65 | 0.06 to 0.08 | |
+| `find`; `du`; `rm -r` there, median s | 0.19; 0.44; 0.85 | 0.12; 0.24; 0.59 | 0.05; 0.05; 0.54 | |
+| Geometric mean of those eight speed-ups, from medians | 1 | 2.2 | | 6, **missed** |
+| `rsync -a` of the C++ headers, s; again | 5.8 to 6.5; 0.42 to 0.47 | 4.6 to 5.3; 0.23 to 0.25 | | |
+| `g++` with those headers, s | 1.70 to 1.82 | 0.74 to 0.85 | | |
+| Eight ImageMagick conversions of an HD image, s | 5.9 to 6.7 | 1.8 to 2.1 | | |
+
+| Through a mount | d5f27755 | 1bb32ed | Goal |
+|---|---|---|---|
+| Writes of 1 MiB, MB/s | 826 to 983 | 143 to 229 | 70% of the disk, 1,540: **missed** |
+| Reads of 1 MiB, MB/s | 1,123 to 1,632 | 724 to 893 | 70% of the disk, 1,960: **missed** |
+| Writes of 4 KiB, MB/s | 51 to 57 | 7.8 to 9.3 | 10 times, **missed** |
+| Sequential reads of 4 KiB per s | 10,600 to 14,600 | 13,100 to 15,900 | 267,000, **missed** |
+| The same with [`cache-reads`](mount.md#cache-reads) | 138,000 to 193,000 | | **missed** |
+| New files of 4 KiB per s | 181 to 200 | 142 to 183 | |
 
 ## Targets on one machine
 
