@@ -71,7 +71,7 @@ and could not take over from one that waits for a CPU. Every option above that a
 
 ## Whole runs
 
-Alternating runs on one host, where 65ef5a25 saturated at 15,276 frames/s. The new build also has the fixes of the churn's own costs, so the gain is that of both. Each rate followed from the results before it.
+Alternating runs on one host, where 65ef5a25 saturated at 15,276 frames/s. None had an error or a wrong answer. The new build is 614a334e without its report of slow round trips. It also has the fixes of the churn's own costs, so the gain is that of both. Each rate followed from the results before it.
 
 | Duration | Build | Frames/s | Worst window: write; read p99, ms | Windows within the limits | Steal time, s |
 |---|---|---|---|---|---|
@@ -92,7 +92,41 @@ The margins differ more than the rates: a typical window had a write p99 of 5.2 
 | Saturated | 457, 422, 421 | 478, 424, 417 |
 | The studio's load | 1,488, 1,351, 1,402 | 1,408, 1,402, 1,319 |
 
+There fe57be14 saturated at 15,570 to 17,812 frames/s. At the studio's load its worst windows had a read p99 of 2.5 to 2.7 ms and a write p99 of 5.5 to 5.8: 1.00 and 0.98 times those of 65ef5a25.
+
 A build with the race detector and the policy forced on ran the main job for 50 s while each server was paused twice, with no race, error or wrong answer. The simulation has no event loop, and never sets the policy.
+
+### A second series, at fixed rates
+
+Commit e11eceac at 7,000 frames/s against 65ef5a25 at 4,650, just under two thirds of that. Both rates were chosen beforehand. The runs alternated on one machine, for ten minutes each, with no error or wrong answer.
+Steal time is that of all 32 CPUs, and includes the prefill and the warm-up.
+
+| Build | Frames/s | Worst window: write; read p99, ms | Median window | p99.9, ms | Windows within the limits | Server µs per frame | Steal time, s |
+|---|---|---|---|---|---|---|---|
+| 65ef5a25 | **4,650** | 9.7; 4.2 | 8.4; 3.9 | 10.0 | **60 of 60** | 793 | 15 |
+| e11eceac | **7,000** | 6.9; 3.1 | 5.2; 2.6 | 6.7 | **60 of 60** | 759 | 5 |
+| 65ef5a25 | 4,650 | 77.8; 46.1 | 8.1; 3.9 | 48.1 | 49 of 60 | 767 | 214 |
+| e11eceac | **7,000** | 7.4; 3.5 | 5.1; 2.6 | 7.0 | **60 of 60** | 756 | 25 |
+
+The host disturbed the third run: 197 s of its steal time fell between about seconds 415 and 495, in the churn. The six windows from second 420 to 480 missed, and so did the run's mkdir p99.
+The windows at 500, 520, 550, 560 and 580 s missed too, with a write p99 of 10.5 to 11.3 ms, beside up to 5 s of steal time per 20 s. Whether they would have held on a quiet host is unknown.
+Of the fourth run's steal time, 18 s fell into its warm-up and its first seconds.
+
+So the new code has held 7,000 frames/s in three of three runs over both series, and 65ef5a25 has held 4,650 in one of two. The ratio of those rates is 1.505, which **does not prove the target**.
+It would take a miss of 65ef5a25 just above 4,650 on a quiet host, and a third pair. The margins suggest that the target is met: the worst window of 65ef5a25 was 3% below the limit of writes, and those of e11eceac 26 and 31%.
+But the latency of 65ef5a25 rises slowly with its rate, and it held 5,300 for 90 s.
+
+The runs of 12 s followed, on an undisturbed host. They did not alternate: time allowed two of 65ef5a25, and then three of e11eceac.
+
+| | 65ef5a25 | e11eceac | Ratio of the medians |
+|---|---|---|---|
+| Saturated: server µs per frame | 455, 416 | 421, 428, 419 | 0.97 |
+| Saturated: frames/s | 16,622, 17,973 | 17,840, 17,414, 17,840 | 1.03 |
+| The studio's load: server µs per frame | 1,326, 1,316 | 1,378, 1,349, 1,359 | 1.03 |
+| There: write p99 of the worst window, ms | 5.6, 5.6 | 5.6, 5.5, 5.5 | 0.98 |
+| There: read p99 of the worst window, ms | 2.6, 2.6 | 2.6, 2.6, 2.6 | 1.00 |
+
+At the studio's load every run of e11eceac cost more than either of 65ef5a25, so a small cost is probable. It is within the 5% allowed.
 
 ## What stands in the way
 
