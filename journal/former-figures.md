@@ -101,7 +101,7 @@ The mount: three alternating runs each of d5f27755 and 1bb32ed, on one otherwise
 | Reads of 1 MiB, MB/s | 1,123 to 1,632 | 724 to 893 | 70% of the disk, 1,960: **missed** |
 | Writes of 4 KiB, MB/s | 51 to 57 | 7.8 to 9.3 | 10 times, **missed** |
 | Sequential reads of 4 KiB per s | 10,600 to 14,600 | 13,100 to 15,900 | 267,000, **missed** |
-| The same with [`cache-reads`](mount.md#cache-reads) | 138,000 to 193,000 | | **missed** |
+| The same with [`cache-reads`](../docs/mount.md#cache-reads) | 138,000 to 193,000 | | **missed** |
 | New files of 4 KiB per s | 181 to 200 | 142 to 183 | |
 
 ## Targets on one machine
